@@ -30,7 +30,7 @@ so it could fail `status` during an upgrade. Catching up skips 2^20 versions ins
 
 A server that does not answer may be down or only cut off. Failing every command for it would stop publishing whenever one origin is down, so it
 is named and the command passes. A server that answers without the change fails the command. A lower cap fails on silence too, since the cap is a
-promise. The check runs after every command that changed anything, in their common base class, so a new command cannot forget it.
+promise, and so do [`revoke` and `purge`](bugs/silent_server_lacks_revocation.md). The check runs after every command that changed anything, in their common base class, so a new command cannot forget it.
 
 ## Which ids were enrolled
 

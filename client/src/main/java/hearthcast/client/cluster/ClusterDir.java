@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.process.FolderLock;
 import hearthcast.common.tls.Tls;
 import hearthcast.common.toml.Table;
 import hearthcast.protocol.auth.Key;
@@ -185,25 +186,26 @@ public final class ClusterDir {
         return new Keyring(Map.of(0, initialMasterKey()), 0, Set.of());
     }
 
-    /** Everything is made in a draft folder and then moved in, so an attempt that is cut short can be repeated. */
+    /** Everything is made in a locked draft folder and then moved in, so an attempt that is cut short can be repeated. */
     public static ClusterDir create(
             Path path, String toml, Function<String, byte[]> secrets, BiConsumer<Server, Path> createReplica) {
         ClusterSpec spec = ClusterFile.parse(SPEC, toml);
         if (finishCreating(path) && Table.load(path.resolve(SPEC)).equals(toml)) {
             return new ClusterDir(path);
         }
-        if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {
-            throw new BadInput(path + " already has a cluster's keys or data, and init never replaces those");
-        }
+        requireUnused(path);
         Path specFile = path.resolve(SPEC);
         if (Files.exists(specFile) && !Table.load(specFile).equals(toml)) {
             throw new BadInput(specFile + " exists, and is never replaced; to make that cluster, use `init --config "
                     + specFile + "`");
         }
-        try {
+        Path draft = path.resolve(DRAFT);
+        try (FolderLock _ = FolderLock.take(draft)) {
+            requireUnused(path);
+            Files.deleteIfExists(draft.resolve(JOIN));
             UUID id = UUID.nameUUIDFromBytes(secrets.apply("id"));
-            Path draft = path.resolve(DRAFT);
-            DurableFiles.deleteTree(draft);
+            DurableFiles.deleteTree(draft.resolve(KEYS));
+            DurableFiles.deleteTree(draft.resolve(DATA));
             KeyFolder keys = new KeyFolder(draft.resolve(KEYS));
             HexFormat hex = HexFormat.of();
             DurableFiles.write(draft.resolve(SPEC), toml.getBytes(UTF_8));
@@ -227,10 +229,10 @@ public final class ClusterDir {
                     List.of());
             keys.tidy(join.trust());
             join.write(draft.resolve(JOIN));
+            moveIn(path);
         } catch (IOException e) {
             throw unwritable(path, e);
         }
-        finishCreating(path);
         return new ClusterDir(path);
     }
 
@@ -240,16 +242,27 @@ public final class ClusterDir {
         if (!exists(draft) || exists(path)) {
             return false;
         }
-        try {
-            for (String name : List.of(KEYS, DATA, SPEC, JOIN)) {
-                if (Files.exists(draft.resolve(name)) && !(name.equals(SPEC) && Files.exists(path.resolve(SPEC)))) {
-                    DurableFiles.rename(draft.resolve(name), path.resolve(name));
-                }
-            }
-            DurableFiles.deleteTree(draft);
+        try (FolderLock _ = FolderLock.take(draft)) {
+            moveIn(path);
             return true;
         } catch (IOException e) {
             throw unwritable(path, e);
+        }
+    }
+
+    private static void moveIn(Path path) throws IOException {
+        Path draft = path.resolve(DRAFT);
+        for (String name : List.of(KEYS, DATA, SPEC, JOIN)) {
+            if (Files.exists(draft.resolve(name)) && !(name.equals(SPEC) && Files.exists(path.resolve(SPEC)))) {
+                DurableFiles.rename(draft.resolve(name), path.resolve(name));
+            }
+        }
+        DurableFiles.deleteTree(draft);
+    }
+
+    private static void requireUnused(Path path) {
+        if (Stream.of(JOIN, KEYS, DATA, PAYOUTS).map(path::resolve).anyMatch(Files::exists)) {
+            throw new BadInput(path + " already has a cluster's keys or data, and init never replaces those");
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The part of the directory that only servers get.
@@ -60,11 +61,32 @@ public record ServerSettings(
                 .toList();
     }
 
-    /** Those that are granted nothing yet, since their former addresses could still start on their shares. */
-    public List<Server> movingOrigins() {
+    /** Those that are granted nothing yet, since their former addresses, or other origins, could still be using their shares. */
+    public List<Server> originsWithoutShare() {
         return spec.origins().stream()
-                .filter(origin -> cap.shares().get(origin.index()).moving())
+                .filter(origin -> {
+                    CapSplit.Share share = cap.shares().get(origin.index());
+                    return share.moving()
+                            || (share.granted() == 0
+                                    && cap.bytesPerS() >= cap.shares().size());
+                })
                 .toList();
+    }
+
+    /** What those wait for. */
+    public String shareAwaits() {
+        String holders = spec.origins().stream()
+                .filter(origin -> {
+                    CapSplit.Share share = cap.shares().get(origin.index());
+                    return share.held() > share.granted() && !share.moving();
+                })
+                .map(Server::name)
+                .collect(Collectors.joining(" and "));
+        return "most schedulers and ledger replicas are running and know of the "
+                + (holders.isEmpty()
+                        ? "move"
+                        : "change, and it is confirmed by " + holders
+                                + "; if that is gone for good, move it to a new host with `apply --stopped`");
     }
 
     /** The restores that the other settings have not been through. */
@@ -81,6 +103,10 @@ public record ServerSettings(
 
     public ServerSettings withGaps(List<Gap> all) {
         return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all);
+    }
+
+    public ServerSettings withDrained(Set<String> names) {
+        return new ServerSettings(spec, peerUpload, names, cap, keys, lookups, rotations, leftOutPpm, gaps);
     }
 
     public ServerSettings withRotations(List<Rotation> all) {

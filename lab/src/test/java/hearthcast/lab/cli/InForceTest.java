@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.enrolment.Enrolment;
@@ -13,6 +14,7 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.TestCluster;
+import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +124,66 @@ class InForceTest {
     }
 
     @Test
+    void whatShutsAHomeOrATitleOutFailsWhileAServerIsSilent() throws IOException {
+        long box = Enrolment.credentials(dir.join(), null, temp.resolve("unwanted"))
+                .id();
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "unwanted"));
+
+        for (String line : List.of("revoke --box " + box, "purge --title unwanted", "rotate-keys --retire --stolen")) {
+            Program outcome = run(line);
+            assertThat(outcome.status()).as(line).isOne();
+            assertThat(outcome.err()).contains("is stored, but not in force", "origin-0");
+        }
+        assertThat(run("revoke --undo --box " + box).status()).isZero();
+    }
+
+    @Test
+    void anAddedOriginThatIsLeftWithoutAShareIsUnwellAndFailsApply() throws Exception {
+        TestCluster own = running.add(new TestCluster(temp.resolve("growing")));
+        ClusterSpec was = own.dir().spec();
+        Server spare = TestCluster.builder().build().origins().getFirst();
+        Server added =
+                new Server(Role.ORIGIN, "", 1, spare.host(), spare.port(), spare.adminPort(), spare.metricsPort(), 0);
+        ClusterSpec grown = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                List.of(was.origins().getFirst(), added),
+                was.ledgers(),
+                was.controls());
+        Files.writeString(own.dir().specFile(), ClusterFile.write(grown));
+        own.control().apply(grown);
+        AdminServer admin = running.add(own.follow(added)).admin();
+
+        Program outcome =
+                Program.hearthcast("apply", "--cluster", own.dir().path().toString());
+
+        assertThat(outcome.status()).isOne();
+        assertThat(outcome.err()).contains("origin-1", "origin-0");
+        assertThat(admin.status().problems()).anyMatch(problem -> problem.contains("no share"));
+    }
+
+    @Test
+    void aSchedulerThatStartedWithItsRegionInAnotherPlaceNeedsARestart() throws IOException {
+        ClusterSpec spec = dir.spec();
+        String before = Files.readString(dir.specFile());
+        Files.writeString(
+                dir.specFile(),
+                ClusterFile.write(new ClusterSpec(
+                        spec.capBytesPerS(),
+                        spec.regions().reversed(),
+                        spec.origins(),
+                        spec.ledgers(),
+                        spec.controls())));
+        ClusterDir misplaced = ClusterDir.open(dir.path());
+        Files.writeString(dir.specFile(), before);
+        Server scheduler = spec.regions().getLast().schedulers().getFirst();
+        AdminServer admin = running.add(AdminServer.start(misplaced, scheduler));
+        running.add(DirectorySync.start(misplaced, scheduler, dir.dataDir(scheduler), admin));
+
+        assertThat(run(popularity("t0")).err()).contains("scheduler-south-0, which needs a restart");
+    }
+
+    @Test
     void applyNamesAServerThatMustRestart() throws IOException {
         cluster.followAll(running);
         Server origin = dir.spec().origins().getFirst();
@@ -186,6 +248,7 @@ class InForceTest {
             assertThat(outcome.status()).isEqualTo(2);
             assertThat(outcome.err()).contains("no box has enrolled under the id " + never);
         }
+        cluster.followAll(running);
         run("revoke --box " + box).output();
         assertThat(cluster.control().listing().settings().keys().revoked()).contains(box);
         assertThat(cluster.control().listing().isLatelyRevoked(box)).isTrue();

@@ -133,6 +133,11 @@ public final class CatalogCommands {
         String title;
 
         @Override
+        boolean needsEveryServer() {
+            return true;
+        }
+
+        @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             control.awaitPlayers(control.purge(title));
             say("Purged " + title + ". Origins and boxes that are offline delete it when they return.");

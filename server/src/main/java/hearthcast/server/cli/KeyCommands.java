@@ -26,6 +26,11 @@ public final class KeyCommands {
         boolean undo;
 
         @Override
+        boolean needsEveryServer() {
+            return !undo;
+        }
+
+        @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             if (!undo) {
                 return spread(control, control.revoke(box), "Box " + box + " is revoked.");
@@ -92,6 +97,11 @@ public final class KeyCommands {
          */
         @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
         boolean force;
+
+        @Override
+        boolean needsEveryServer() {
+            return stolen;
+        }
 
         /** A new admin token needs neither control nor the old token, which may be lost. */
         @Override

@@ -1,6 +1,7 @@
 package hearthcast.server.cli;
 
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Rollout;
@@ -35,6 +36,11 @@ abstract class OperatorCommand implements Callable<Integer> {
 
     /** Returns the exit status. */
     abstract int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException;
+
+    /** Whether it takes something away that a silent server, which may only be cut off, would go on serving. */
+    boolean needsEveryServer() {
+        return false;
+    }
 
     @Override
     public Integer call() throws InterruptedException {
@@ -79,7 +85,10 @@ abstract class OperatorCommand implements Callable<Integer> {
             warn("the change is stored, but not in force on these servers until they answer again: "
                     + names(rollout.silent()));
         }
-        return rollout.lagging().isEmpty() ? DONE : INCOMPLETE;
+        // A control replica that is cut off serves nobody.
+        boolean mayBeServing =
+                needsEveryServer() && rollout.silent().stream().anyMatch(server -> server.role() != Role.CONTROL);
+        return rollout.lagging().isEmpty() && !mayBeServing ? DONE : INCOMPLETE;
     }
 
     static String names(List<Server> servers) {

@@ -111,23 +111,23 @@ public final class SettingsCommands {
             return finish(cluster, control, "Applied " + cluster.specFile() + "." + cap);
         }
 
-        /** A move is done once the origin has its share. One that has yet to be started is named as silent. */
+        /** Moving or adding an origin is done once it has a share. One that has yet to be started is named as silent. */
         private int finish(ClusterDir cluster, ControlClient control, String change)
                 throws IOException, InterruptedException {
             int status = settle(control, change);
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
             try (AdminClient client = AdminClient.operator(cluster)) {
                 while (status == DONE) {
-                    List<Server> moving = control.listing().settings().movingOrigins();
-                    List<Server> waiting = List.copyOf(ServerSurvey.of(client, moving, PROBE_TIMEOUT)
-                            .answers()
-                            .keySet());
+                    ServerSettings settings = control.listing().settings();
+                    List<Server> waiting =
+                            List.copyOf(ServerSurvey.of(client, settings.originsWithoutShare(), PROBE_TIMEOUT)
+                                    .answers()
+                                    .keySet());
                     if (waiting.isEmpty()) {
                         break;
                     }
                     if (System.nanoTime() - untilNs > 0) {
-                        warn("these have no share of the cap until most schedulers and ledger replicas are running"
-                                + " and know of the move: " + names(waiting));
+                        warn("there is no share of the cap for " + names(waiting) + " until " + settings.shareAwaits());
                         return INCOMPLETE;
                     }
                     Thread.sleep(LOOK_EVERY);

@@ -68,6 +68,9 @@ sealed interface Command {
     /** The rest of that directory, from a late server. In stored logs it also ends a restore. */
     record TakeIn(long version, ServerSettings settings) implements OfRecall {}
 
+    /** The same from a server that control was waiting for, whose drains and pardons count one by one. */
+    record TakeInAwaited(long version, ServerSettings settings) implements OfRecall {}
+
     /** After {@code recover}, makes the state as doubtful as a restored one. */
     record SetBack(long recoveries) implements OfRecall {}
 

@@ -225,6 +225,12 @@ final class ControlState implements StateMachine {
                     settings = Gaps.merged(settings, spared, seen, version);
                     old = null;
                 }
+                case Command.TakeInAwaited(long seen, ServerSettings theirs) -> {
+                    version = Math.max(version, seen + SKIPPED_VERSIONS);
+                    ServerSettings merged = Gaps.merged(settings, losses.sparing(theirs, settings), seen, version);
+                    settings = losses.itemised(merged, theirs, settings);
+                    old = null;
+                }
                 case Command.CatchUp(long seen, ServerSettings theirs) -> {
                     if (seen > oldVersion) {
                         version = Math.max(version, seen + SKIPPED_VERSIONS);

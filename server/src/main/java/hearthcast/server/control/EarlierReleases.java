@@ -22,6 +22,7 @@ final class EarlierReleases implements AutoCloseable {
             Command.SetBack.class,
             Command.Resume.class,
             Command.Heard.class,
+            Command.TakeInAwaited.class,
             Command.LiftCeiling.class,
             Command.Refresh.class,
             Command.RelistKeeping.class,

@@ -3,6 +3,7 @@ package hearthcast.server.control;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
@@ -11,6 +12,7 @@ import hearthcast.client.directory.ServerSettings;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ import java.util.function.Predicate;
  * @param recoveries the replica group's count when control last took note of it
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
- * @param changedIn the version in which each fallback, ladder, edition, purge, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
+ * @param changedIn the version in which each fallback, ladder, edition, purge, drain, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
  * @param ceiling of title ids, from a blind restore until the next backup
  */
 record Losses(
@@ -65,6 +67,7 @@ record Losses(
             when publish.title().live() -> List.of(ladder(publish.title().name()));
             case Command.Publish publish -> List.of(edition(publish.title().id()));
             case Command.Revoke(long home, boolean _) -> List.of(revocation(home));
+            case Command.Drain(String scheduler, boolean _) -> List.of(drain(scheduler));
             case Command.Purge(String name) -> List.of(purge(name));
             case Command.RetireEpochs() -> List.of(THEFT);
             default -> List.of();
@@ -99,6 +102,43 @@ record Losses(
         revoked.removeIf(home -> changedIn.getOrDefault(revocation(home), 0L) >= since);
         return theirs.with(new AdmissionKeys(
                 keys.masters(), keys.epoch(), keys.changeOverS(), revoked, keys.enrolmentTokenHash(), keys.retired()));
+    }
+
+    /**
+     * {@link Gaps} takes one side's drains whole, and the revocations of both. Where the notes cover all that the server has
+     * missed, it has the last word on each scheduler and home that they do not name.
+     */
+    ServerSettings itemised(ServerSettings merged, ServerSettings theirs, ServerSettings ours) {
+        if (unheard.isEmpty()
+                || ours.gapsSince(theirs).size() != 1
+                || !theirs.gapsSince(ours).isEmpty()) {
+            return merged;
+        }
+        long since = Gaps.partedIn(ours, theirs);
+        Set<String> drained = new HashSet<>();
+        for (RegionSpec region : merged.spec().regions()) {
+            List<String> idle = region.schedulers().stream()
+                    .filter(scheduler ->
+                            isDrained(scheduler, isChanged(drain(scheduler.name()), since) ? ours : theirs))
+                    .map(Server::name)
+                    .toList();
+            // Each side kept one at work, but perhaps not the same.
+            boolean leavesNone = idle.size() == region.schedulers().size();
+            idle.stream()
+                    .filter(name -> !leavesNone || isChanged(drain(name), since))
+                    .forEach(drained::add);
+        }
+        AdmissionKeys keys = merged.keys();
+        Set<Long> revoked = new LinkedHashSet<>(keys.revoked());
+        revoked.removeIf(home -> !theirs.keys().revoked().contains(home) && !isChanged(revocation(home), since));
+        return merged.withDrained(drained)
+                .with(new AdmissionKeys(
+                        keys.masters(),
+                        keys.epoch(),
+                        keys.changeOverS(),
+                        revoked,
+                        keys.enrolmentTokenHash(),
+                        keys.retired()));
     }
 
     /** The editions on a server's page that a purge would have covered, had control known of them. */
@@ -144,6 +184,16 @@ record Losses(
                 .withRetired(keys.retired().stream()
                         .filter(key -> !isEarlier.test(key.epoch()))
                         .toList());
+    }
+
+    private static boolean isDrained(Server scheduler, ServerSettings settings) {
+        return settings.spec().servers().stream()
+                .anyMatch(listed ->
+                        listed.isSameAs(scheduler) && settings.drained().contains(listed.name()));
+    }
+
+    private static String drain(String scheduler) {
+        return "drain " + scheduler;
     }
 
     private static String fallback(String name) {

@@ -87,10 +87,12 @@ final class Recall implements AutoCloseable {
         ControlState.View ours = left.view();
         ServerSurvey<ServerStatus> survey = survey(ours);
         List<Server> unheard = new ArrayList<>(servers(ours));
-        int asked = unheard.size();
+        int asked = count(unheard);
         unheard.removeIf(server ->
                 Stream.ofNullable(survey.answers().get(server)).anyMatch(status -> status.has(Rollout.VERSION)));
-        int answered = asked - unheard.size();
+        int answered = count(servers(ours).stream()
+                .filter(server -> !unheard.contains(server))
+                .toList());
         if (!isWaived && !quorum.isMet(answered, asked, System.nanoTime())) {
             return;
         }
@@ -129,11 +131,13 @@ final class Recall implements AutoCloseable {
         quorum = new Quorum();
     }
 
-    /** Now and then, strikes off the servers that have come back. */
+    /** Now and then, strikes off the servers that have come back, and asks the rest, which may not know where control is. */
     void awaitUnheard(ControlState.View view) throws IOException, InterruptedException {
         if (System.nanoTime() - askedUnheardAtNs > ASK_UNHEARD_EVERY.toNanos()) {
             askedUnheardAtNs = System.nanoTime();
-            stillUnheard(view);
+            if (!ServerSurvey.of(client, stillUnheard(view), TIMEOUT).answers().isEmpty()) {
+                afterSetback(view);
+            }
         }
     }
 
@@ -184,7 +188,11 @@ final class Recall implements AutoCloseable {
             if (now != null
                     && (theirs.version() > now.version() || now.settings().hasNotHeard(theirs))) {
                 takeInCatalog(theirs, now, Gaps.partedIn(now.settings(), theirs.settings()));
-                log.commit(ControlEntry.REPEATABLE, new Command.TakeIn(theirs.version(), theirs.settings()));
+                log.commit(
+                        ControlEntry.REPEATABLE,
+                        log.state().losses().unheard().isEmpty()
+                                ? new Command.TakeIn(theirs.version(), theirs.settings())
+                                : new Command.TakeInAwaited(theirs.version(), theirs.settings()));
                 return;
             }
         }
@@ -258,6 +266,13 @@ final class Recall implements AutoCloseable {
         if (!fallbacks.isEmpty() || !live.isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.Refresh(since, fallbacks, live));
         }
+    }
+
+    /** A server that has moved is listed at two addresses, and one that has been renumbered under two names. */
+    private static int count(List<Server> servers) {
+        return (int) Math.min(
+                servers.stream().map(Server::name).distinct().count(),
+                servers.stream().map(Server::hostAndPort).distinct().count());
     }
 
     private ServerSurvey<ServerStatus> survey(ControlState.View view) {

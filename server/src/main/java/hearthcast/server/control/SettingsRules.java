@@ -165,16 +165,7 @@ final class SettingsRules {
         require(
                 !on || !drained.containsAll(regions.getFirst()),
                 scheduler + " is the last scheduler at work in its region, so nothing could take over from it");
-        return new ServerSettings(
-                old.spec(),
-                old.peerUpload(),
-                drained,
-                old.cap(),
-                old.keys(),
-                old.lookups(),
-                old.rotations(),
-                old.leftOutPpm(),
-                old.gaps());
+        return old.withDrained(drained);
     }
 
     private static AdmissionKeys revoke(ServerSettings old, long home, boolean on) {

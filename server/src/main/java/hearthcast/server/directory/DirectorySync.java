@@ -165,9 +165,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         Listing now = current();
         return now != null
                         && listedAs(now)
-                                .filter(now.settings().movingOrigins()::contains)
+                                .filter(now.settings().originsWithoutShare()::contains)
                                 .isPresent()
-                ? "it has no share of the cap until most schedulers and ledger replicas know of its move"
+                ? "it has no share of the cap until " + now.settings().shareAwaits()
                 : null;
     }
 
@@ -391,6 +391,8 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 && listedAs(now)
                         .filter(listed -> now.settings().spec().ports(listed).equals(configured.ports(me))
                                 && listed.region().equals(me.region())
+                                && now.settings().spec().regionNames().indexOf(me.region())
+                                        == configured.regionNames().indexOf(me.region())
                                 && listed.hosts().equals(me.hosts())
                                 && listed.bind().equals(me.bind()))
                         .isEmpty();

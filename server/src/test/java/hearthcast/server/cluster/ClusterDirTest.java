@@ -121,6 +121,17 @@ class ClusterDirTest {
     }
 
     @Test
+    void aSecondInitIsRefusedWhileTheFirstIsAtWork() {
+        ClusterDir made = ClusterDir.create(
+                temp,
+                ClusterFile.write(spec),
+                _ -> KeyFolder.randomSecret(),
+                (_, _) -> assertThatThrownBy(() -> NewCluster.init(temp, spec)).hasMessageContaining("in use"));
+
+        assertThat(made.adminHashes().match(made.adminToken())).isTrue();
+    }
+
+    @Test
     void anInitThatWasCutShortInItsLastStepIsFinished() throws IOException {
         String token = NewCluster.init(temp.resolve(".init"), spec).adminToken();
         Files.move(temp.resolve(".init/keys"), temp.resolve("keys"));

@@ -365,6 +365,90 @@ class RecallTest {
     }
 
     @Test
+    void aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
+        long pardoned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("pardoned"))
+                .id();
+        long relapsed = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("relapsed"))
+                .id();
+        control.revoke(pardoned);
+        control.revoke(relapsed);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.reinstate(pardoned);
+            control.reinstate(relapsed);
+            long version = control.drain(schedulers.getFirst(), true);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume();
+        control.drain(schedulers.getLast(), false);
+        control.revoke(relapsed);
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> !back.listing().settings().gaps().isEmpty());
+        assertThat(back.listing().settings().keys().revoked()).containsExactly(relapsed);
+        assertThat(back.listing().settings().drained())
+                .containsExactly(schedulers.getFirst().name());
+    }
+
+    @Test
+    void controlFetchesWhatALateServerKnowsThoughThatCannotFindIt() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        Server scheduler = was.regions().getFirst().schedulers().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(scheduler)) {
+            long version = control.setPeerUpload(false);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                was.origins(),
+                was.ledgers(),
+                TestCluster.builder().build().controls());
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        cluster.restoreControl(backup);
+        ControlClient operator =
+                running.add(new ControlClient(ClusterDir.open(cluster.dir().path()), Duration.ofSeconds(60)));
+        operator.resume();
+        operator.apply(moved);
+
+        // With the file that it was started with.
+        running.add(cluster.follow(scheduler));
+
+        eventually("it is heard", () -> !operator.listing().settings().peerUpload());
+    }
+
+    @Test
+    void aServerThatMovedAfterTheBackupCountsOnceAmongMost() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        ControlBackup.save(control, backup);
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                TestCluster.builder().build().regions(),
+                was.origins(),
+                was.ledgers(),
+                was.controls());
+        control.apply(moved);
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        ClusterDir dir = ClusterDir.open(cluster.dir().path());
+        for (Server server : Stream.concat(
+                        moved.regions().getFirst().schedulers().stream(),
+                        was.ledgers().stream().skip(1))
+                .toList()) {
+            running.add(
+                    DirectorySync.start(dir, server, dir.dataDir(server), running.add(AdminServer.start(dir, server))));
+        }
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().settings().spec()).isEqualTo(moved);
+    }
+
+    @Test
     void anUploadThatALateServerMayKnowAsPurgedIsNotResumed() throws Exception {
         int draft = control.begin("film", "same bytes", false);
         ControlBackup.save(control, backup);

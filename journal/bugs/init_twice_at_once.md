@@ -1,0 +1,11 @@
+# init_twice_at_once
+
+**Found by** a model tester of the operator's tools, as a suspicion.
+
+**How it showed.** In a test, a second `init` ran to its end while the first was still at work.
+
+**Cause.** Both use one draft folder, and each began by emptying it, so the keys of the two could be mixed.
+
+**Fix.** The draft folder is locked until it has been moved in.
+
+**Test.** `ClusterDirTest.aSecondInitIsRefusedWhileTheFirstIsAtWork`, seen to fail first.

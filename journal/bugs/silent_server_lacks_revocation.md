@@ -1,0 +1,14 @@
+# `revoke` and `purge` exited with 0 while a silent server lacked them
+
+**Found by** a model that listed the manual's weak promises.
+
+**How it showed.** The command named the server and passed. A scheduler that was only cut off went on granting to the revoked home, and a script could not tell.
+
+**Cause.** [Every command passed on silence](../in-force.md), so that publishing would not stop for one origin that is down.
+
+**Fix.** The commands that take something away for safety's sake exit with 1 while any server but a control replica is silent: `revoke`, `purge` and `rotate-keys --retire --stolen`.
+The change is stored either way.
+
+**Cost.** A script that runs them while a server is down now sees a failure. A repeated `purge` finds no such title, so `status` is what says that it has arrived.
+
+**Tests.** `InForceTest.whatShutsAHomeOrATitleOutFailsWhileAServerIsSilent`, seen to fail first. `onlyAnIdThatWasGivenOutCanBeRevoked` revoked with only control running, and now starts the other servers.
