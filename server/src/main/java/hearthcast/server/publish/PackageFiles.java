@@ -6,9 +6,11 @@ import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Body;
 import hearthcast.server.source.HttpSource.Expected;
+import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
+import hearthcast.server.source.SourceAccess.Top;
 import hearthcast.server.source.Urls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,9 +57,13 @@ final class PackageFiles {
     private final List<Reference> tops = new ArrayList<>();
 
     PackageFiles(Input input, boolean live) {
+        this(input, live, live ? WebFolder.LIVE : WebFolder.ON_DEMAND);
+    }
+
+    PackageFiles(Input input, boolean live, Patience patience) {
         URI first = Input.url(input.manifests().getFirst());
         folder = first == null ? new PackageFolder(Path.of(input.manifests().getFirst())) : null;
-        web = new WebFolder(first, input, live, renewal);
+        web = new WebFolder(first, input, live, patience, renewal);
         this.live = live;
         input.manifests().stream().distinct().forEach(manifest -> tops.add(top(manifest)));
     }
@@ -116,7 +122,13 @@ final class PackageFiles {
 
     /** With what the source has told so far. */
     SourceAccess access() {
-        return web.access();
+        Input input = web.input();
+        return web.access()
+                .withTops(tops.stream()
+                        .filter(_ -> folder == null)
+                        .map(top -> new Top(
+                                Objects.requireNonNull(top.url()), input.keys().name(), input.hasPublicUrls()))
+                        .toList());
     }
 
     /** Reads an on-demand top manifest, and again whenever the URLs in it may have expired. */
@@ -139,16 +151,19 @@ final class PackageFiles {
 
     /** Of the whole file. */
     Stat stat(Reference file) {
-        return stat(file, Expected.ANYTHING);
+        return head(file, Expected.ANYTHING).stat;
     }
 
-    Stat stat(Reference file, Expected expected) {
+    /** The same, with its first bytes if it is fetched. */
+    Content head(Reference file, Expected expected) {
         URI url = file.url();
-        return guarded(
-                file,
-                () -> url == null
-                        ? local().stat(file.path())
-                        : web.request(url, (http, asked) -> http.stat(asked, expected)));
+        return guarded(file, () -> {
+            if (url == null) {
+                return new Content(new byte[0], local().stat(file.path()), null);
+            }
+            Body body = web.request(url, (http, asked) -> http.head(asked, expected));
+            return new Content(body.bytes(), body.stat(), body.url());
+        });
     }
 
     byte[] read(Reference file, long offset, int length) {

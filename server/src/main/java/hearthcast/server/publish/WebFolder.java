@@ -1,5 +1,7 @@
 package hearthcast.server.publish;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import hearthcast.BadInput;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.io.Sha256;
@@ -36,10 +38,10 @@ final class WebFolder {
     /** Holds what lies outside the top manifest's folder, or has the same path as another file. */
     static final String OTHERS = "hearthcast-files/";
 
-    private static final Patience ON_DEMAND = new Patience(Duration.ofSeconds(20), 30, 6);
+    static final Patience ON_DEMAND = new Patience(Duration.ofSeconds(20), 30, 6);
 
     /** A live stream's next poll is its next try, and its other rungs are waiting. */
-    private static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
+    static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
 
     private static final int SAMPLE_BYTES = 32 << 10;
 
@@ -56,6 +58,7 @@ final class WebFolder {
 
     private final Input input;
     private final SourceAccess access;
+    private final Patience patience;
     private final HttpSource http;
     private final @Nullable URI top;
     private final boolean live;
@@ -68,22 +71,28 @@ final class WebFolder {
     /** What each file of a package on demand was last read with. */
     private final Map<URI, Token> accepted = new ConcurrentHashMap<>();
 
+    /** By the folder, the type of file and the parameter. A live source may write new ones without end. */
+    private final Cache<String, Boolean> demanded =
+            Caffeine.newBuilder().maximumSize(1024).build();
+
     private volatile @Nullable URI topReached;
 
     /** {@code top} is null if the top manifest is local. */
-    WebFolder(@Nullable URI top, Input input, boolean live, Renewal renewal) {
+    WebFolder(@Nullable URI top, Input input, boolean live, Patience patience, Renewal renewal) {
+        this.patience = patience;
         this.input = input;
         this.renewal = renewal;
         this.access = input.access();
-        this.http = new HttpSource(access, live ? LIVE : ON_DEMAND);
+        this.http = new HttpSource(access, patience);
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
         this.names = new WebNames(
                 UrlTokens.of(
-                        input.manifests().stream()
-                                .filter(one -> Input.url(one) != null)
-                                .toList(),
-                        List.of()),
+                                input.manifests().stream()
+                                        .filter(one -> Input.url(one) != null)
+                                        .toList(),
+                                List.of())
+                        .asking(Stream.ofNullable(this.top), (url, pair) -> topReached != null && demands(url, pair)),
                 live,
                 this::looks);
     }
@@ -227,11 +236,32 @@ final class WebFolder {
         try {
             return Arrays.equals(
                     content,
-                    new HttpSource(stranger, live ? LIVE : ON_DEMAND)
+                    new HttpSource(stranger, patience)
                             .whole(URI.create(Urls.shown(url)), content.length, Expected.ANYTHING)
                             .bytes());
         } catch (Refused _) {
             return false; // Sources turn a stranger away with almost any status.
+        }
+    }
+
+    /** Whether the source gives this URL only with one of its parameters. A cookie that it has set may stand in for that. */
+    boolean demands(URI url, String pair) {
+        String key = Objects.toString(url.getRawPath()).replaceFirst("[^/]*?(\\.\\w*)?$", "$1") + "?" + pair;
+        Boolean known = demanded.getIfPresent(key);
+        if (known != null) {
+            return known;
+        }
+        String rest = Stream.of(url.getRawQuery().split("&", -1))
+                .filter(other -> !other.equals(pair))
+                .collect(Collectors.joining("&"));
+        var newcomer = new HttpSource(access, patience);
+        try {
+            boolean isDemanded = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)))
+                    && !newcomer.denies(url);
+            demanded.put(key, isDemanded);
+            return isDemanded;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
         }
     }
 

@@ -133,24 +133,51 @@ public final class HttpSource {
         return new SourceAccess(access.hosts(), access.headers(), access.authorities(), client.session(mirrors));
     }
 
-    /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
     public Stat stat(URI file, Expected expected) throws IOException {
+        return head(file, expected).stat;
+    }
+
+    /** Asks for the first bytes, since a signed URL is not good for HEAD, and an error page has a size too. */
+    public Body head(URI file, Expected expected) throws IOException {
         return request(file, true, url -> {
             // Some servers refuse a range that ends past the end, so a 416 does not show that the file is empty.
             try (Answer answer = client.get(url, "bytes=0-" + (Answer.HEAD_BYTES - 1), false)) {
                 if (answer.status() != UNSATISFIABLE
                         && !answer.isCompressed()
                         && answer.extent().size() >= 0) {
-                    var _ = answer.body(url, expected);
-                    return answer.stat(answer.extent().size());
+                    byte[] first = answer.body(url, expected).readNBytes(Answer.HEAD_BYTES);
+                    return new Body(
+                            answer.url(), first, answer.stat(answer.extent().size()));
                 }
             }
             return toItsEnd(
                     url,
                     expected,
-                    answer -> answer.stat(answer.body(url, expected).transferTo(OutputStream.nullOutputStream())),
-                    Stat::size);
+                    answer -> {
+                        InputStream body = answer.body(url, expected);
+                        byte[] first = body.readNBytes(Answer.HEAD_BYTES);
+                        long size = first.length + body.transferTo(OutputStream.nullOutputStream());
+                        return new Body(answer.url(), first, answer.stat(size));
+                    },
+                    body -> body.stat.size);
         });
+    }
+
+    /** Whether the source answers that access is denied. Throws only if it does not answer. */
+    public boolean denies(URI file) throws IOException {
+        try {
+            return request(file, false, url -> {
+                client.get(url, "bytes=0-0", false).close();
+                return false;
+            });
+        } catch (Refused e) {
+            return e.isDenial();
+        } catch (IOException e) {
+            if (e.getCause() instanceof Busy) {
+                return false; // A script may just fail without its parameter.
+            }
+            throw e;
+        }
     }
 
     public Body whole(URI file, int maxBytes, Expected expected) throws IOException {
