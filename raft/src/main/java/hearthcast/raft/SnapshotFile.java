@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -173,13 +174,21 @@ final class SnapshotFile {
     }
 
     private void promoteDraft() throws IOException {
-        if (!Files.exists(file)) {
-            DurableFiles.rename(draft, file);
-            return;
-        }
-        Files.createLink(retiring, file);
+        boolean keepsSpace = linkRetiring();
         DurableFiles.rename(draft, file);
-        DurableFiles.rename(retiring, draft);
+        if (keepsSpace) {
+            DurableFiles.rename(retiring, draft);
+        }
+    }
+
+    /** False for the first snapshot, and on a file system without hard links. The link only saves time. */
+    private boolean linkRetiring() throws IOException {
+        try {
+            Files.createLink(retiring, file);
+            return true;
+        } catch (FileSystemException _) {
+            return false;
+        }
     }
 
     private static Optional<Head> verify(Path path) throws IOException {

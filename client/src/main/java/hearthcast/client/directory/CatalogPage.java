@@ -79,6 +79,13 @@ public record CatalogPage(
                 without(fallbacks, deleted));
     }
 
+    /** All that {@link #restoredAfter} takes from a later page. Without the tracks, it is small. */
+    public CatalogPage withoutEditions() {
+        Map<Integer, String> names = new HashMap<>(withdrawn);
+        titles.forEach((id, title) -> names.put(id, title.name()));
+        return new CatalogPage(Map.of(), names, purged, Map.of(), publications, drafts, Map.of());
+    }
+
     /** The editions that can be played, in order of id. */
     List<Title> playable() {
         return Stream.concat(titles.values().stream(), replaced.values().stream())

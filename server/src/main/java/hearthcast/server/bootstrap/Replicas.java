@@ -6,6 +6,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.FolderLock;
+import hearthcast.common.process.Shell;
 import hearthcast.raft.Replica;
 import hearthcast.raft.ReplicaConfig;
 import hearthcast.raft.StateMachine;
@@ -92,7 +93,7 @@ public final class Replicas {
                 cluster.tls().context(),
                 snapshotEveryBytes,
                 "hearthcast recover --cluster %s --role %s --index %d --data %s"
-                        .formatted(cluster.path(), me.role().label(), me.index(), dataDir));
+                        .formatted(Shell.word(cluster.path()), me.role().label(), me.index(), Shell.word(dataDir)));
     }
 
     static String group(Server server) {

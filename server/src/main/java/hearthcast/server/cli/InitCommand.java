@@ -4,6 +4,7 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.common.process.Shell;
 import hearthcast.common.toml.Table;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.ClusterBuilder;
@@ -50,7 +51,7 @@ public final class InitCommand implements Runnable {
             String region = server.role() == Role.SCHEDULER ? " --region '" + server.region() + "'" : "";
             out.printf(
                     "  %-15s  hearthcast %s --cluster %s%s --index %d%n",
-                    server.host(), server.role().label(), made.path(), region, server.index());
+                    server.host(), server.role().label(), Shell.word(made.path()), region, server.index());
         }
         out.println("Give boxes " + made.joinFile() + " and nothing else.");
         out.flush();

@@ -234,7 +234,9 @@ final class Recall implements AutoCloseable {
         }
         for (Map.Entry<Integer, CatalogPage> page : theirs.pagesByNumber().entrySet()) {
             if (!page.getValue().equals(ours.pages().get(page.getKey()))) {
-                log.commit(ControlEntry.REPEATABLE, new Command.CatchUpPage(page.getKey(), page.getValue()));
+                log.commit(
+                        ControlEntry.REPEATABLE,
+                        new Command.CatchUpPage(page.getKey(), page.getValue().withoutEditions()));
             }
             List<Integer> purged = log.state().losses().purgedSince(page.getValue(), since);
             if (!purged.isEmpty()) {

@@ -11,8 +11,10 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Ed25519;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.KeyFolder;
+import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
 import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,6 +140,19 @@ class ClusterDirTest {
 
         assertThat(NewCluster.init(temp, spec).adminToken()).isEqualTo(token);
         assertThat(temp.toFile().list()).containsExactlyInAnyOrder("cluster.toml", "data", "join.json", "keys");
+    }
+
+    @Test
+    void theRecoverLineCanBePastedWhateverTheFolderIsCalled() throws Exception {
+        ClusterDir cluster = NewCluster.init(temp.resolve("Ann's $5 cluster"), spec);
+        Server me = spec.controls().getFirst();
+        String line =
+                Replicas.config(cluster, me, cluster.dataDir(me), List.of(), 1).recoverCommand();
+
+        Process shell = new ProcessBuilder("sh", "-c", "printf '%s\\n' " + line).start();
+
+        assertThat(shell.inputReader().lines())
+                .contains(cluster.path().toString(), cluster.dataDir(me).toString());
     }
 
     @Test

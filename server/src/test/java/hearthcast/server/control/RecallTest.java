@@ -14,6 +14,7 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
@@ -35,6 +36,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -210,6 +213,22 @@ class RecallTest {
             assertThat(server.titleNamed("film").id()).isEqualTo(2);
         }
         eventually("it has its share", () -> back.originCapBytesPerS() == 1_000);
+    }
+
+    @Test
+    void aPageThatIsLargerThanACommandHoldsUpNoRestore() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        ControlBackup.save(control, backup);
+        List<Track> tracks = Collections.nCopies(220, new Track(4_000, 2_000_000, 4_000, 900, Track.NONE, 2_500_000));
+        inForce(control.load(IntStream.range(0, CatalogPage.IDS)
+                .mapToObj(id -> new Title(id, "t" + id, tracks, false, 0, 0))
+                .toList()));
+        assertThat(Json.MAPPER.writeValueAsBytes(server.listing().pageOf(0)).length)
+                .isGreaterThan(Replica.MAX_COMMAND_BYTES);
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().pageOf(0).withdrawn()).hasSize(CatalogPage.IDS);
     }
 
     @Test
