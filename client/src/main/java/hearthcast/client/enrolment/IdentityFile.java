@@ -71,11 +71,12 @@ final class IdentityFile {
         return stored;
     }
 
+    /** Never begins with the only whole copy. */
     void write(Credentials credentials) throws IOException {
         Identity identity = new Identity(FORMAT, cluster, credentials);
         ObjectNode json = Json.MAPPER.valueToTree(identity);
         byte[] bytes = Json.MAPPER.writeValueAsBytes(json.put(CHECKSUM, identity.checksum()));
-        for (Path file : List.of(spare, main)) {
+        for (Path file : exists() && !isWhole(main) ? List.of(main, spare) : List.of(spare, main)) {
             if (!holds(file, bytes)) {
                 replace(file, bytes);
             }
@@ -95,6 +96,15 @@ final class IdentityFile {
                 old.setLength(bytes.length);
                 old.getFD().sync();
             }
+        }
+    }
+
+    private boolean isWhole(Path file) {
+        try {
+            read(file);
+            return true;
+        } catch (IOException | JacksonException | BadInput _) {
+            return false;
         }
     }
 

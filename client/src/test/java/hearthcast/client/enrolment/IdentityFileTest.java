@@ -67,6 +67,19 @@ class IdentityFileTest {
     }
 
     @Test
+    void theOnlyWholeCopyIsLeftAloneUntilTheOtherIsMended() throws IOException {
+        IdentityFile file = new IdentityFile(folder, CLUSTER);
+        file.write(ME);
+        Files.delete(folder.resolve("identity.json"));
+        Files.createDirectories(folder.resolve("identity.json/in the way"));
+        byte[] spare = Files.readAllBytes(folder.resolve("identity.spare"));
+
+        assertThatThrownBy(() -> file.write(new Credentials(ME.id(), 2, new Key(1, 2))))
+                .isInstanceOf(IOException.class);
+        assertThat(folder.resolve("identity.spare")).hasBinaryContent(spare);
+    }
+
+    @Test
     void enrollingAgainKeepsTheFormerKeyWhileItIsNeeded() throws IOException {
         IdentityFile file = new IdentityFile(folder, CLUSTER);
         file.keepAsFormer();
