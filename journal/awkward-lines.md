@@ -22,7 +22,7 @@ A box that has a small share also cuts up to four times as deep. Without that, C
 
 Jitter looks like a queue, so the target gets room for it, and that is a plain trade. At three times the jitter, a noisy host left the household 15%
 behind 6 ms of buffer. At twice, a lone viewer 100 ms away on a lossy line with 5 ms of jitter got 25% of it, not 59%. The room now grows with the
-square. What remains: with 2 ms of jitter, 6 ms of buffer and a round trip of 40 ms the household keeps 11%, and with 1.5 ms of jitter 86%.
+square. With 2 ms of jitter, 6 ms of buffer and a round trip of 40 ms the household kept 11%, and with 1.5 ms of jitter 86%, until [losses came to shrink the room](bugs/jitter_hides_short_buffer.md).
 A low target also means short bursts, so a box behind 5 ms takes up to twice the CPU.
 
 ## A route that gets longer

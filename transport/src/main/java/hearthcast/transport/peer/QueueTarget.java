@@ -30,6 +30,14 @@ final class QueueTarget {
     /** Room for jitter grows with its square in the end: a little must not hide a short buffer, and much must not stop the box. */
     private static final int JITTER_SCALE_US = 550;
 
+    /** So many losses at the least target show that this room overflows the buffer. Each further one takes some away. */
+    private static final int LOSSES_IN_ROOM = 10;
+
+    private static final double ROOM_STEP = 0.8;
+
+    /** Less would slow a box on a line with jitter and random loss. */
+    private static final double LEAST_ROOM = 0.4;
+
     /** On a noisy host some losses at a full buffer look random. So it takes several, and one at a queue cancels more. */
     private static final int ENOUGH_EVIDENCE = 3;
 
@@ -40,6 +48,8 @@ final class QueueTarget {
     private static final double RELAXING_US = 30e6;
 
     private double queueUs = MOST_US;
+    private double room = 1;
+    private long lossesAtLeast;
     private long relaxedUs;
     private long nextLossUs;
     private int evidence;
@@ -47,10 +57,12 @@ final class QueueTarget {
 
     /** Jitter looks like queue, and would leave a low target no room. */
     double us(long jitterUs, long nowUs) {
-        queueUs = Math.min(MOST_US, queueUs * (1 + (double) (nowUs - relaxedUs) / RELAXING_US));
+        double growth = 1 + (double) (nowUs - relaxedUs) / RELAXING_US;
+        queueUs = Math.min(MOST_US, queueUs * growth);
+        room = Math.min(1, room * growth);
         relaxedUs = nowUs;
         double excessUs = excessUs(jitterUs);
-        return Math.min(MOST_US, queueUs + excessUs * Math.max(2, excessUs / JITTER_SCALE_US));
+        return Math.min(MOST_US, queueUs + room * excessUs * Math.max(2, excessUs / JITTER_SCALE_US));
     }
 
     /**
@@ -69,11 +81,16 @@ final class QueueTarget {
         } else if (excused > 0) {
             excused--;
         } else if (route.peakQueueUs() >= SHORTEST_BUFFER_US) {
+            if (queueUs < 1.5 * LEAST_US && ++lossesAtLeast > LOSSES_IN_ROOM) {
+                room = Math.max(LEAST_ROOM, room * ROOM_STEP);
+            }
             evidence = Math.max(0, evidence - EVIDENCE_OF_A_QUEUE);
             queueUs = Math.max(LEAST_US, Math.clamp(SHARE_OF_BUFFER * atUs, STEP * queueUs, queueUs));
         }
         if (evidence >= ENOUGH_EVIDENCE) {
             queueUs = MOST_US;
+            room = 1;
+            lossesAtLeast = 0;
             excused = EXCUSED_LOSSES;
             evidence = 0;
         }

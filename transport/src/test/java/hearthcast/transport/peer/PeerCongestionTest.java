@@ -77,6 +77,18 @@ class PeerCongestionTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2_000, 3_000})
+    void jitterDoesNotHideAShortBufferThatKeepsOverflowing(int turnsEveryUs) {
+        Street quiet = new Street(LINE, LINE);
+        quiet.uplink.bufferUs = 6_000;
+        street.uplink.bufferUs = 6_000;
+        street.turnsEveryUs = turnsEveryUs;
+        playTwo();
+        street.run(10 * SECOND);
+        assertThat((double) cubic(street, 20) / cubic(quiet, 20)).isGreaterThan(0.8);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0.001, 0", "0.01, 0", "0.01, 2000", "0.01, 5000"})
     void randomLossIsNotTakenForAShortBufferAndCostsFewWakeUps(double loss, int turnsEveryUs) {
         street.loss = loss;
