@@ -8,13 +8,14 @@ final class CacheRoom {
     /** The core plans with mean segment sizes, so it is told of less room than there is. */
     private static final double OFFERED_SHARE = 0.9;
 
-    /** How long the offer stays lowered after the disk would not take a segment. */
+    /** How long the offer stays lowered after a segment found no room. */
     private static final long TROUBLE_US = 600_000_000;
 
     private final long limitBytes;
     private final SegmentSizes sizes = new SegmentSizes();
     private long usedBytes;
-    private long roomInTroubleBytes;
+    private long loweredBytes;
+    private long loweredUntilUs;
     private long troubleUntilUs;
 
     CacheRoom(long limitBytes) {
@@ -56,16 +57,22 @@ final class CacheRoom {
     }
 
     long offerBytes() {
-        return (long) (OFFERED_SHARE * (double) (isInTrouble() ? roomInTroubleBytes : limitBytes));
+        return (long) (OFFERED_SHARE * (double) (isLowered() ? loweredBytes : limitBytes));
     }
 
+    /** Whether the disk has lately refused something. */
     boolean isInTrouble() {
         return Loop.nowUs() < troubleUntilUs;
     }
 
-    /** A segment found no room, on the disk or under the limit. */
-    void onFull() {
-        roomInTroubleBytes = isInTrouble() ? (long) (OFFERED_SHARE * (double) roomInTroubleBytes) : usedBytes;
-        troubleUntilUs = Loop.nowUs() + TROUBLE_US;
+    /** A segment found no room, on the disk or else under the limit. */
+    void onFull(boolean isDisk) {
+        loweredBytes = isLowered() ? (long) (OFFERED_SHARE * (double) loweredBytes) : usedBytes;
+        loweredUntilUs = Loop.nowUs() + TROUBLE_US;
+        troubleUntilUs = isDisk ? loweredUntilUs : troubleUntilUs;
+    }
+
+    private boolean isLowered() {
+        return Loop.nowUs() < loweredUntilUs;
     }
 }

@@ -80,7 +80,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
                 files,
                 new CacheWriter.Listing(shelfFile, this::shelfEntries),
                 new CacheWriter.Listing(runFile, this::runEntries),
-                this::onFull);
+                key -> onFull(key, true));
         recover();
     }
 
@@ -149,7 +149,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         }
         makeRoomFor(SegmentCodec.bytes(content));
         if (!room.fits(SegmentCodec.bytes(content))) {
-            onFull(segment);
+            onFull(segment, false);
         } else if (writer.write(segment, content)) {
             room.add(segment, SegmentCodec.bytes(content));
         } else {
@@ -207,7 +207,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
                 lose(key);
             }
         }
-        room.onFull();
+        room.onFull(true);
     }
 
     synchronized long[] keys() {
@@ -307,9 +307,9 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         return read;
     }
 
-    private synchronized void onFull(long key) {
+    private synchronized void onFull(long key, boolean isDisk) {
         lose(key);
-        room.onFull();
+        room.onFull(isDisk);
         dropSpares();
     }
 

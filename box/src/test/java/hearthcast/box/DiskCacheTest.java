@@ -207,6 +207,17 @@ class DiskCacheTest {
     }
 
     @Test
+    void aSegmentOverTheCachesOwnLimitLowersTheOfferButIsNotBlamedOnTheDisk() throws IOException {
+        long key = keys(3, 0).getFirst();
+        try (DiskCache cache = open(SIZE)) {
+            cache.put(key, segment(key, SIZE));
+
+            assertThat(cache.offerBytes()).isZero();
+            assertThat(cache.isInTrouble()).isFalse();
+        }
+    }
+
+    @Test
     void relayedChunksAreServedFromMemoryAndNeverWritten() throws IOException {
         Segment whole = segment(7, 32_000);
         try (DiskCache cache = open(ROOMY)) {

@@ -3,6 +3,7 @@ package hearthcast.box;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hearthcast.BadInput;
 import hearthcast.client.Fetched;
@@ -92,6 +93,15 @@ class RolesTest {
         assertThat(saved).hasBinaryContent(published.toByteArray());
         String source = Files.readString(Path.of("client/src/test/java/hearthcast/client/example/SaveTrack.java"));
         assertThat(Files.readString(Path.of("docs/library.md"))).contains(source.substring(source.indexOf("import ")));
+    }
+
+    @Test
+    void aRefusalThatTheHomeMakesItselfIsJitteredToo() {
+        assertThat(Stream.generate(() -> catchThrowable(() -> fetch(viewer, SegmentKey.of(9_999, 0, 0))))
+                        .limit(20)
+                        .map(failure -> ((RefusedException) failure.getCause()).retryAfterMs())
+                        .distinct())
+                .hasSizeGreaterThan(1);
     }
 
     @Test

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.agrona.DirectBuffer;
@@ -53,6 +54,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private static final int MAX_OPEN_REQUESTS = 1_024;
 
     private static final int OVER_LIMIT_RETRY_MS = 1_000;
+
+    /** The core may give these with no jitter. */
+    private static final Set<Refusal> FIXED_WAITS = Set.of(Refusal.UNKNOWN_TITLE, Refusal.REVOKED, Refusal.OVER_LIMIT);
+
     private static final long QUIET_POLL_US = 50_000;
 
     /** How long a new core waits for a moment without requests. Those that are open then lose what they had fetched. */
@@ -171,7 +176,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             directory.refreshSoon();
         }
         if (open.size() >= MAX_OPEN_REQUESTS) {
-            return CompletableFuture.failedFuture(new RefusedException(Refusal.OVER_LIMIT, OVER_LIMIT_RETRY_MS));
+            return CompletableFuture.failedFuture(refusal(Refusal.OVER_LIMIT, OVER_LIMIT_RETRY_MS));
         }
         Pending<Fetched> pending = track();
         long dueUs = askedUs + TimeUnit.MICROSECONDS.convert(deadline);
@@ -217,7 +222,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         try {
             return directory.lookUpTitle(name);
         } catch (TimeoutException unanswered) {
-            throw new RefusedException(Refusal.NO_SCHEDULER, (int) DirectoryOffer.MIN_POLL_MS);
+            throw refusal(Refusal.NO_SCHEDULER, (int) DirectoryOffer.MIN_POLL_MS);
         }
     }
 
@@ -256,6 +261,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             running.close();
         }
         directory.close();
+    }
+
+    private static RefusedException refusal(Refusal reason, int leastMs) {
+        return new RefusedException(
+                reason, leastMs + ThreadLocalRandom.current().nextInt(leastMs / 2 + 1));
     }
 
     private <T> Pending<T> track() {
@@ -395,7 +405,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         @Override
         public void onRefused(Refusal reason, int retryAfterMs) {
             if (atCore.remove(this)) {
-                pending.fail(new RefusedException(reason, retryAfterMs));
+                pending.fail(
+                        FIXED_WAITS.contains(reason)
+                                ? refusal(reason, retryAfterMs)
+                                : new RefusedException(reason, retryAfterMs));
             }
         }
     }

@@ -23,7 +23,11 @@ record Target(String title, String path, String edition, String version, String 
     private static final String WAITED = "hearthcast-waited-ms=";
     private static final Pattern WAITED_PAIR = Pattern.compile(WAITED + "[0-9]{1,9}");
 
-    static Target parse(String uri) {
+    /** A server must take a whole URL too: RFC 9112, 3.2.2. */
+    private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*");
+
+    static Target parse(String asked) {
+        String uri = SCHEME_AND_HOST.matcher(asked).replaceFirst("");
         String rawPath = Uris.path(uri);
         String[] steps = Uris.decode(rawPath).split("/+", 3);
         String edition = "";

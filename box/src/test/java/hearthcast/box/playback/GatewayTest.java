@@ -479,6 +479,15 @@ class GatewayTest {
         assertThat(cluster.get("show/one.ts?hearthcast-edition=1").statusCode()).isEqualTo(404);
     }
 
+    @Test
+    void aRequestMayNameItsWholeUrl() throws Exception {
+        assertThat(
+                        raw(
+                                "GET http://localhost:80/show/one.ts?a=/b HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("first");
+    }
+
     private String raw(String request) throws Exception {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port())) {
             socket.setSoTimeout(20_000);
