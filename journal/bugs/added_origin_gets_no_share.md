@@ -10,4 +10,4 @@
 
 **Cost.** An added origin is unhealthy for the two or three seconds that the others take to confirm.
 
-**Test.** `InForceTest.anAddedOriginThatIsLeftWithoutAShareIsUnwellAndFailsApply`, seen to fail first.
+**Test.** `InForceTest.anAddedOriginThatIsLeftWithoutAShareIsUnwellAndFailsApply`, seen to fail first. The tester's script held on the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The draft folder is locked until it has been moved in.
 
-**Test.** `ClusterDirTest.aSecondInitIsRefusedWhileTheFirstIsAtWork`, seen to fail first.
+**Test.** `ClusterDirTest.aSecondInitIsRefusedWhileTheFirstIsAtWork`, seen to fail first. The tester's script held on the fix.

@@ -11,4 +11,4 @@ The drain was lost too, if any other scheduler had been drained or put back mean
 drain a whole region. The entry `TakeInAwaited` does this, so stored logs replay as before. A server that missed two restores is treated as before, since the notes may not reach back that far,
 and staying revoked is the safe side.
 
-**Test.** `RecallTest.aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince`, seen to fail first.
+**Test.** `RecallTest.aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince`, seen to fail first. Both of the tester's scripts held on the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The leader already asks after the servers that it awaits, every 5 s. It now takes in what any of them knows.
 
-**Test.** `RecallTest.controlFetchesWhatALateServerKnowsThoughThatCannotFindIt`, seen to fail first.
+**Test.** `RecallTest.controlFetchesWhatALateServerKnowsThoughThatCannotFindIt`, seen to fail first. The tester's script held on the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** Another number counts as needing a restart, like another port, so `apply` and `status` fail and say so.
 
-**Test.** `InForceTest.aSchedulerThatStartedWithItsRegionInAnotherPlaceNeedsARestart`, seen to fail first.
+**Test.** `InForceTest.aSchedulerThatStartedWithItsRegionInAnotherPlaceNeedsARestart`, seen to fail first. The tester's script held on the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** A server counts once, by its name.
 
-**Test.** `RecallTest.aServerThatMovedAfterTheBackupCountsOnceAmongMost`, seen to fail first.
+**Test.** `RecallTest.aServerThatMovedAfterTheBackupCountsOnceAmongMost`, seen to fail first. The tester's script held on the fix.

@@ -6,10 +6,10 @@ Model testers' suspicions, and what became of each.
 
 | Lead | Verdict |
 |---|---|
-| A taken server learns the admin token | True, and [open](../bugs/taken_server_learns_admin_token.md). The steps after a theft now replace it. |
+| A taken server learns the admin token | [Fixed](../bugs/taken_server_learns_admin_token.md) |
 | An unfinished replacement of a key cannot be abandoned | [Fixed](../bugs/key_changes_that_could_not_finish.md) |
 | A box with a full disk never changes key | [Fixed](../bugs/full_disk_cannot_change_key.md) |
-| A proof that arrives just after a box changes core waits for the next start | Not tried here |
+| A proof that arrives just after a box changes core waits for the next start | [Fixed](../bugs/late_proof_earns_nothing.md) |
 | A segment signed between the last pass and the retirement keeps the retired key | Not tried. The origin reports it, and repeating the command mends it. |
 | One rotten segment blocks `--manifest-key --retire` | [Fixed](../bugs/key_changes_that_could_not_finish.md) |
 | `revoke --undo` after a retirement says that the box is let in | The message is [fixed](../bugs/key_changes_that_could_not_finish.md). The box has nothing left to prove its id with. |
@@ -31,7 +31,7 @@ Model testers' suspicions, and what became of each.
 | A TLS client that does not read stops a port | [Fixed](../bugs/unread_reply_blocks_tls_port.md) |
 | A failed flush or truncation is trusted | [Fixed meanwhile](../bugs/failed_flush_is_trusted.md) |
 | Closing Ratis can return while it still writes | Not tried |
-| Snapshots need hard links | True by reading. Not tried. |
+| Snapshots need hard links | [Fixed](../bugs/snapshots_need_hard_links.md) |
 | Backups need a folder that can be flushed | No broken promise: the command fails, and claims nothing |
 | A source is tried at its first address only | Not tried |
 | Debian gives a host's own name a loopback address | No broken promise: the manual says that a name must give control the address that homes can reach |

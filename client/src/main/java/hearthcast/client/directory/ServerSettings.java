@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import java.util.Collections;
@@ -87,6 +88,27 @@ public record ServerSettings(
                         ? "move"
                         : "change, and it is confirmed by " + holders
                                 + "; if that is gone for good, move it to a new host with `apply --stopped`");
+    }
+
+    /**
+     * A bit for each drained shard among the region's first 64, once both of a shelf's may be drained. Homes look further only
+     * while one of the two is away. With one scheduler drained the other has the shelf, and boxes lend until they have moved.
+     */
+    public long placesToPassOver(String regionName) {
+        long places = 0;
+        for (RegionSpec region : spec.regions()) {
+            List<Server> all = region.schedulers();
+            if (region.name().equals(regionName)
+                    && all.stream()
+                                    .filter(each -> drained.contains(each.name()))
+                                    .count()
+                            > 1) {
+                for (int place = 0; place < Math.min(Long.SIZE, all.size() * region.shardsPerScheduler()); place++) {
+                    places |= drained.contains(all.get(place % all.size()).name()) ? 1L << place : 0;
+                }
+            }
+        }
+        return places;
     }
 
     /** The restores that the other settings have not been through. */

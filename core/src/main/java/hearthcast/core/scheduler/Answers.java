@@ -21,6 +21,7 @@ import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one answer at a time: signs each grant in it and its pass, and sends each box its notice. */
@@ -36,6 +37,7 @@ final class Answers implements Holdings.Issuer {
     private final ServerLink link;
     private final Roster roster;
     private final Counters<ShardCounter> counters;
+    private final LongSupplier shardsAway;
     private final Holdings holdings;
     private final WithdrawEncoder withdrawal = new WithdrawEncoder();
     private final Mac mac = new Mac();
@@ -48,7 +50,8 @@ final class Answers implements Holdings.Issuer {
     private long segment;
     private int granted;
 
-    Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters, long salt) {
+    Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters, long salt, LongSupplier shardsAway) {
+        this.shardsAway = shardsAway;
         holdings = new Holdings(salt, this);
         this.link = link;
         this.roster = roster;
@@ -109,7 +112,7 @@ final class Answers implements Holdings.Issuer {
     /** Sends the answer, with whatever {@link #grant} made since the last one, and a pass if there is an origin. */
     void reply(Question ask, Shortlist list, Central.@Nullable Origin origin, int standing, double spareBytesPerS) {
         Mac holder = link.senderMac();
-        AnswerEncoder.GrantsEncoder fields = answer.grantsCount(granted);
+        AnswerEncoder.GrantsEncoder fields = answer.down(shardsAway.getAsLong()).grantsCount(granted);
         for (int at = 0; at < granted; at++) {
             Grant grant = Objects.requireNonNull(grants[at]);
             Member box = list.box(at);

@@ -98,6 +98,7 @@ public final class Shard implements Node {
     private BitSet playedTitles = new BitSet();
     private ShelfPlan.@Nullable Draft draft;
     private int place;
+    private long drainedPlaces;
     private long nowUs;
     private long tickedUs;
     private long watchedUs = Times.LONG_AGO;
@@ -136,7 +137,7 @@ public final class Shard implements Node {
                 roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
         runs = new Runs(index, census, crowds, orders);
         channels = new Channels(directory, census, crowds, orders, edges);
-        answers = new Answers(link, roster, counters, salt);
+        answers = new Answers(link, roster, counters, salt, () -> central.down() | drainedPlaces);
         placer = new Placer(
                 roster, new Shortlist(roster, keys, random), runs, channels, edges, central, answers, counters);
     }
@@ -153,6 +154,11 @@ public final class Shard implements Node {
     /** While draining, the shard takes no new boxes and tells its own to move on within a minute. */
     public void drain(boolean draining) {
         registry.drain(draining);
+    }
+
+    /** A bit for each of the region's shards that homes should pass over, as they do those that are down. */
+    public void passOver(long places) {
+        drainedPlaces = places;
     }
 
     /** The titles that viewers have asked for since the last call. */

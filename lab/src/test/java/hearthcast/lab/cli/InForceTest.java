@@ -184,6 +184,19 @@ class InForceTest {
     }
 
     @Test
+    void aDrainFailsIfTheOnlyOtherSchedulerInReachHasJustBeenDrained() throws IOException {
+        List<Server> schedulers = dir.spec().regions().getFirst().schedulers();
+        AdminServer other = running.add(AdminServer.start(dir, schedulers.getLast()));
+        other.metrics().gauge("scheduler_drained", "By a command that ran beside this one.", () -> 1);
+        other.ready();
+
+        Program outcome = run("drain --region north --index 0");
+
+        assertThat(outcome.status()).isOne();
+        assertThat(outcome.err()).contains("nothing could take over");
+    }
+
+    @Test
     void applyNamesAServerThatMustRestart() throws IOException {
         cluster.followAll(running);
         Server origin = dir.spec().origins().getFirst();

@@ -320,7 +320,7 @@ public final class SettingsCommands {
 
         private static boolean isAnyAtWork(AdminClient client, List<Server> schedulers) {
             return ServerSurvey.of(client, schedulers, ASK_LIMIT).answers().values().stream()
-                    .anyMatch(ServerStatus::isAtWork);
+                    .anyMatch(status -> status.isAtWork() && status.sum("scheduler_drained") == 0);
         }
 
         private boolean awaitIdle(AdminClient client, Server scheduler, long version)

@@ -13,6 +13,7 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Played;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
@@ -183,6 +184,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 .map(Server::name)
                 .map(now.settings().drained()::contains)
                 .orElse(true);
+    }
+
+    /** See {@link ServerSettings#placesToPassOver}. */
+    public long placesToPassOver() {
+        return listing().settings().placesToPassOver(me.region());
     }
 
     /** Where this scheduler's own shard number {@code local} stands in its region's ring, or -1. */

@@ -55,6 +55,17 @@ class ControlStateTest {
     }
 
     @Test
+    void homesPassOverDrainedShardsOnceBothOfAShelfsMayBeDrained() {
+        run(new Command.Apply(builder().region("west", 3, 2, Region.UNLIMITED).build()));
+        run(new Command.Drain("scheduler-west-0", true));
+        assertThat(settings().placesToPassOver("west")).isZero();
+
+        run(new Command.Drain("scheduler-west-2", true));
+        assertThat(settings().placesToPassOver("west")).isEqualTo(0b101101);
+        assertThat(settings().placesToPassOver("north")).isZero();
+    }
+
+    @Test
     void aSlowPublisherCannotOverwriteANewerEdition() {
         run(new Command.Allocate(2));
         run(new Command.Commit(title(1, "film")));
