@@ -5,12 +5,17 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
+import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.Stage.Datagram;
 import hearthcast.core.box.Offer;
+import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Balance;
 import hearthcast.core.scheduler.BoxReport;
+import hearthcast.core.scheduler.Months;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Tuning;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.BeatDecoder;
 import hearthcast.protocol.message.HelloDecoder;
@@ -120,6 +125,25 @@ class MembershipTest {
             assertThat(report(home).lending()).isTrue();
             stage.runMs(1_000);
         }
+    }
+
+    @Test
+    void aBoxBeginsANewTermBeforeItsGrantsRunOutOfNumbers() throws ReflectiveOperationException {
+        Accounts accounts = stage.ledger();
+        stage.transport.script = Scripted::flow;
+        stage.lend(1, 1);
+        Months.skipToGrant(shards.get(home), BOX, Run.grant(Integer.MAX_VALUE) - 1);
+        stage.runMs(20_000);
+        for (int serial = 50; serial < 55; serial++) {
+            Ending ending = Ending.request(stage.viewer(serial));
+            stage.runMs(4_000);
+            assertThat(ending.ends).containsExactly("PLAYED");
+        }
+        stage.runMs(120_000);
+
+        List<Balance> balances = new ArrayList<>();
+        accounts.forEach(balances::add);
+        assertThat(balances).extracting(Balance::bytes).containsExactly(5L * Stage.SEGMENT_BYTES);
     }
 
     @Test

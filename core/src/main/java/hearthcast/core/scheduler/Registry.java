@@ -7,6 +7,7 @@ import hearthcast.protocol.Counters;
 import hearthcast.protocol.Tuning;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.AckEncoder;
 import hearthcast.protocol.message.BeatDecoder;
 import hearthcast.protocol.message.HabitsDecoder;
@@ -50,6 +51,9 @@ final class Registry {
     private static final int SWEEP_TICKS = 8;
 
     private static final int MOST_PER_TICK = 8_192;
+
+    /** A box that has had so many must begin a new term. The rest of the numbers are for the time until it has. */
+    private static final int GRANTS_PER_TERM = Run.MAX_GRANTS / 2;
 
     private final ServerLink link;
     private final Roster roster;
@@ -116,7 +120,9 @@ final class Registry {
     Member onBeat(BeatDecoder beat, long nowUs) {
         Member box = member(beat.term());
         // A box whose clock has stood still, as in sleep, seems late for good. A new term sets that right.
-        if (box == null || (beat.wantsAck() != 0 && nowUs + box.clockLeadUs - beat.clockUs() > MOST_BEAT_AGE_US)) {
+        if (box == null
+                || (beat.wantsAck() != 0 && nowUs + box.clockLeadUs - beat.clockUs() > MOST_BEAT_AGE_US)
+                || box.nextGrant >= GRANTS_PER_TERM) {
             replyUnknown(beat.term(), 0);
             return null;
         }

@@ -9,6 +9,9 @@ public final class Run {
 
     public static final int MAX_LEASES = 1 << INDEX_BITS;
 
+    /** A term has no more, since the number of a lease must not be negative. */
+    public static final int MAX_GRANTS = 1 << (Integer.SIZE - 1 - INDEX_BITS);
+
     /** Above the {@link Worth} come the number of leases less one, then this. */
     private static final int FOR_COPY = MAX_LEASES << Byte.SIZE;
 
