@@ -7,14 +7,19 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Topology;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
+import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Tuning;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that still answers homes, but has lost touch with the others, has no final word. */
@@ -42,6 +47,32 @@ class CutOffServersTest {
 
         assertThat(probe()).allMatch(ending -> ending.ends.equals(List.of("NOT_PUBLISHED")));
         assertThat(homes).allMatch(home -> home.liveEdge(SegmentKey.rendition(LIVE)) == 7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, NOT_PUBLISHED, 7", "0, NO_SCHEDULER, -1"})
+    void withItsRegionsSchedulersGoneAHomeLearnsTheEdgeFromAnotherRegionIfItMayUseOne(
+            long inboundBytesPerS, String end, int edge) {
+        long west = SHARD_B + 100;
+        stage.topology = new Topology(
+                List.of(
+                        new Region("east", List.of(SHARD_A, SHARD_B), inboundBytesPerS),
+                        new Region("west", List.of(west), Region.UNLIMITED)),
+                List.of(),
+                stage.topology.ledgerGroups(),
+                true);
+        stage.start(west, env -> new Shard(env, 1, 0, stage, () -> Stage.KEYS, Tuning.DEFAULT));
+        stage.stop(SHARD_A);
+        stage.stop(SHARD_B);
+        Origin origin = stage.origin(20_000_000);
+        stage.runMs(1_000);
+        origin.onPublished(LIVE + 7);
+
+        List<Ending> endings = probe();
+        stage.runMs(600);
+        assertThat(homes).allMatch(home -> home.liveEdge(SegmentKey.rendition(LIVE)) == edge);
+        stage.runMs(4_000);
+        assertThat(endings).allMatch(ending -> ending.ends.equals(List.of(end)));
     }
 
     @Test

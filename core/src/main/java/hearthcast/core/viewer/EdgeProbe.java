@@ -1,5 +1,6 @@
 package hearthcast.core.viewer;
 
+import hearthcast.core.catalog.Region;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
 import hearthcast.protocol.message.AnswerDecoder;
@@ -47,9 +48,10 @@ final class EdgeProbe {
         return done;
     }
 
-    /** Every shard should know every edge, so each home asks its own first. */
+    /** Every shard should know every edge, so each home asks its own first. Once two are silent, it tries other regions' too. */
     private void ask(long nowUs) {
-        if (asks - edgeless > 1 && awaited) {
+        boolean isUnanswered = asks - edgeless > 1;
+        if (isUnanswered && awaited) {
             asker.suspect(shard);
         }
         int rank = asks;
@@ -58,9 +60,27 @@ final class EdgeProbe {
             rank++;
         }
         shard = link.shard(link.me().id(), rank);
-        asker.send(shard, asker.begin(segment), segment, 0, List.of(), this::onAnswer);
+        send(shard);
+        if (isUnanswered && link.ownRegion().inboundBytesPerS() != 0) {
+            askAbroad();
+        }
         awaited = true;
         askUs = nowUs + (asker.overdueUs(shard, asks == 0) << Math.min(asks++ / 2, 2));
+    }
+
+    private void askAbroad() {
+        List<Region> others = link.directory().topology().regions().stream()
+                .filter(region ->
+                        !region.equals(link.ownRegion()) && !region.shards().isEmpty())
+                .toList();
+        if (!others.isEmpty()) {
+            Region region = others.get(Math.floorMod(link.me().id() + asks, others.size()));
+            send(region.shards().get(region.choice(link.me().id(), asks / others.size())));
+        }
+    }
+
+    private void send(long to) {
+        asker.send(to, asker.begin(segment), segment, 0, List.of(), this::onAnswer);
     }
 
     private void onAnswer(long from, AnswerDecoder answer) {
