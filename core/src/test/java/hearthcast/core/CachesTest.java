@@ -10,6 +10,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.StockDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,37 @@ class CachesTest {
                             .toList());
         }
         playsFromBoxes(Shelf.TITLES);
+    }
+
+    @Test
+    void aNewTitleIsCopiedWithinMinutesAfterHalfTheBoxesHaveGoneForGood() {
+        stage.origin(5_000_000);
+        for (int serial = 1; serial <= 12; serial++) {
+            lend(serial, MemoryCache.full(stage.catalog), 4 * TITLE_BYTES);
+        }
+        stage.runMs(20_000);
+        IntStream.rangeClosed(1, 6).forEach(serial -> stage.stop(Stage.address(serial)));
+        stage.runMs(20_000);
+        stage.catalog = titles(2);
+        stage.runMs(60_000);
+        assertThat(stage.sent(FillDecoder.TEMPLATE_ID))
+                .as("they may yet return")
+                .isEmpty();
+
+        stage.runMs(120_000);
+        assertThat(segments(1)).allMatch(segment -> copies(segment) >= 3);
+    }
+
+    @Test
+    void aBoxIsNotOrderedToFillRungsThatCannotFitBesideTheLowerOnes() {
+        stage.origin(5_000_000);
+        stage.catalog = Stage.ladder(Shelf.RUN);
+        for (int serial = 1; serial <= 4; serial++) {
+            lend(serial, new MemoryCache(), Shelf.RUN * (Stage.SEGMENT_BYTES + Stage.LOW_BYTES));
+        }
+        stage.runMs(120_000);
+        assertThat(copies(Stage.LOW)).isGreaterThanOrEqualTo(3);
+        assertThat(stage.sent(FillDecoder.TEMPLATE_ID).size()).isLessThanOrEqualTo(caches.size());
     }
 
     @Test

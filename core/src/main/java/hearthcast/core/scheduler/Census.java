@@ -13,6 +13,9 @@ final class Census {
     private static final int LOAD_BEATS = 20;
     private static final long GROWING_US = 4_000_000;
 
+    /** Boxes that have been silent for this long are no longer waited for, and what they held is copied again. */
+    private static final long AWAITED_US = 120_000_000;
+
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];
         int known;
@@ -87,7 +90,7 @@ final class Census {
                 left > 0 && cursor < roster.size();
                 left--) {
             Member box = roster.at(cursor++);
-            counting.known += box == null || box.left ? 0 : 1;
+            counting.known += box == null || box.left || nowUs - box.heardUs > AWAITED_US ? 0 : 1;
             if (box != null && roster.isUsable(box, nowUs)) {
                 count(box);
             }

@@ -328,7 +328,9 @@ final class Replicator {
         if (box == null || !survey.isIdle(box, nowUs)) {
             return null;
         }
-        int portion = plan.portion(at, wanted & ~index.cells(plan.shelves[at], box), box.cacheBytes, title);
+        int held = index.cells(plan.shelves[at], box);
+        // Other shelves can make way, but not what the box has of this one.
+        int portion = plan.beside(at, held, plan.portion(at, wanted & ~held, box.cacheBytes, title), box.cacheBytes);
         if (portion == 0 || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
             return null;
         }

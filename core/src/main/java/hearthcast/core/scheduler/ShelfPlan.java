@@ -142,7 +142,13 @@ final class ShelfPlan {
             }
             portion = more;
         }
-        for (int tier = Shelf.TIERS - 1; tier >= 0 && !fits(at, portion, cacheBytes, 0); tier--) {
+        return beside(at, 0, portion, cacheBytes);
+    }
+
+    /** Those tiers of these cells, from the lowest, that a cache can hold together with others of the same shelf. */
+    int beside(int at, int held, int wanted, long cacheBytes) {
+        int portion = wanted;
+        for (int tier = Shelf.TIERS - 1; tier >= 0 && !fits(at, held | portion, cacheBytes, 0); tier--) {
             portion &= ~Shelf.tierCells(tier);
         }
         return portion;
