@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,22 @@ class LadderChangeTest {
         watch(8, 0);
 
         assertThat(stage.doubters).containsExactlyInAnyOrderElementsOf(stage.ownCatalogs.keySet());
+        assertThat(viewersBytes(each -> each.ticket.isCentral())).isLessThan(viewersBytes(_ -> true) / 4);
+    }
+
+    @Test
+    void twoLaddersThatShareALowestRungAreBothPlayedFromRelays() {
+        begin("012");
+        Track upper = new Track(KBPS[0], KBPS[0] * 500, 4_000, 0, 2);
+        Track lowest = new Track(KBPS[2], KBPS[2] * 500, 4_000, 0, Track.NONE);
+        stage.catalog = Catalog.of(List.of(new Title(0, "match", List.of(upper, upper, lowest), true, 0, 0)));
+        watch(8, 0);
+        // The first ladder's relays stop meanwhile, and let go of their parts of the lowest rung.
+        watch(20, 1);
+        stage.transport.transfers.clear();
+        watch(8, 2);
+        watch(8, 1);
+
         assertThat(viewersBytes(each -> each.ticket.isCentral())).isLessThan(viewersBytes(_ -> true) / 4);
     }
 
