@@ -1,11 +1,44 @@
 # The top rung returns late after faults
 
-**Open.**
-
 **Found by** sweeps of random fault schedules in the simulator: seeds 910533 and 910719 of a thousand at 32fec20, and three of another thousand since.
 
-**How it shows.** 40 s after the last fault has healed, viewers still get lower rungs. No promise of the five is broken.
+**How it showed.** 40 s after the last fault had healed, viewers still got lower rungs. No promise of the five was broken.
 
-**Cause.** Not traced yet, and no fix has been tried.
+## Causes
 
-**Test.** `tools/known-issues/cases/top_rung_returns_late.py`, which is expected to fail.
+A sweep at e04b115a, of 560 seeds and the 532 warm ones with HLS players among 1,300 more, found four. Each late downgrade was traced to the rule that advised it, and each cluster but 922228 was also run without its faults.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 910719 | The price wound up. One fetch met dozens of boxes that had just restarted, which drove the share of busy tries far past the 0.45 at which a blind player drops. On the lowest rung it makes one try a segment, so that took 24 s to lapse. It then climbed a rung a segment, and these were 6 s long. | The share stops at 0.6. The climb is a rung a segment or every 4 s, whichever is quicker. |
+| 921356, 922228 | No fault at all. A fetch with time in hand stays with a slow box for up to 4 s, but `Steering` took over 3.5 s for a shortage. It cut its rate to a third, and the next title began with two low segments. | A slow fetch that met no full box, and ended with time to spare, counts only if the next is slow too. |
+| 910533, 921860 | **Open,** and no matter of recovery: both are as bad without faults. See below. | |
+
+**Tests.** `RecoveryTest`, written first and seen to fail.
+
+## What each change gains by itself
+
+Refused in the whole run, and downgraded from 40 s after the last fault, before and after. Differences of under 100 refusals are noise: any change deals the dice anew.
+
+| Change | Seeds | Refused | Downgraded late | Verdict |
+|---|---|---|---|---|
+| The climb by time | 93, blind, 6 s segments | 5,772; 5,717 | 25; 29 | Kept: 910719 falls from 16 to 3. Alone it still took over 40 s after a second of full boxes. |
+| That, and the price's ceiling | 160, blind | 18,856; 18,784 | 39; 30 | Kept: 910719 has 1 |
+| A patient fetch is no trouble, but still cuts the rate | 238, warm HLS | 25,171; 25,155 | 77; 63 | Not enough for 922228 |
+| A patient fetch is neither | The same | 25,171; 25,162 | 77; 60 | Kept |
+| The price lapses when it is read, not at the next try | 910719 | 1; 10 | 16; 12 | Dropped |
+
+## Still open: caches that cannot hold one run
+
+Those two clusters have one title, and every cache is smaller than its 16 segments on all rungs: 74 MB against 84 in 910533. A shelf holds an upper rung only with all below it, and shelves leave no room
+for a run copy of the top and the lowest alone. So no box ever has the top rung, and the cap is too small to stand in. Run copies would have to displace shelves, which was not tried.
+The trace did show [an order that was repeated for ever](unfit_fill_is_ordered_for_ever.md).
+
+**Test.** `tools/known-issues/cases/top_rung_returns_late.py`, which is expected to fail, now for 910533 alone.
+
+## Seen, and left
+
+- One box that stalls twice within 2 s counts as two that fell silent together, and the home starts titles low for 30 s.
+- A box that has restarted ignores tickets under its old grants. A home may first try two such boxes 30 s after the fault, and is then wary for 30 s more.
+
+Neither made a seed late in these sweeps.

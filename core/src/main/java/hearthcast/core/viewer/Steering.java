@@ -40,6 +40,14 @@ final class Steering {
     private static final double STEP_DOWN = 0.45;
     private static final double TRIES = 12;
 
+    /** One fetch can meet dozens of full boxes. A higher share would change nothing but the time that it takes to lapse. */
+    private static final double MOST_PRICE = 0.6;
+
+    /** It then climbs by this factor, about a rung, for each segment or in this time, whichever is quicker. */
+    private static final double CLIMB = 2.8;
+
+    private static final long CLIMB_US = 4_000_000;
+
     /** A fetch that met a full box or none this often was hindered by a shortage, and not by one slow box. */
     private static final int HINDERED = 3;
 
@@ -95,7 +103,7 @@ final class Steering {
         // Where tries are rare, old ones lapse all the same, and a few unlucky ones never add up to a price.
         busyShare *= StrictMath.exp((double) (triedUs - home.nowUs()) / (2 * CALM_US));
         triedUs = home.nowUs();
-        busyShare += ((busy ? 1 : 0) - busyShare) / TRIES;
+        busyShare = Math.min(MOST_PRICE, busyShare + ((busy ? 1 : 0) - busyShare) / TRIES);
     }
 
     /** The best rung, up to {@code top}, that the home's own line carries. */
@@ -137,7 +145,7 @@ final class Steering {
     /** Whether so many bytes of this rung would come with time to spare, even if a source or two failed. */
     boolean isSafe(Reel reel, @Nullable Pool pool, int rung, int sequence, double bytes, long timeUs) {
         double bytesPerS = reel.bytesPerS(rung);
-        if (home.isBlind() && bytesPerS > lastBytesPerS * mostClimb()) {
+        if (home.isBlind() && bytesPerS > lastBytesPerS * mostClimb(reel)) {
             return false;
         }
         boolean central = !reel.isLive() && home.origins.willDo(bytesPerS);
@@ -186,7 +194,10 @@ final class Steering {
         }
         boolean planned =
                 fetch.isDone() && (!isOverdue(fetch) || (fetch.leisurely && fetch.busy + fetch.stuck < HINDERED));
-        if (planned) {
+        if (!planned && !fellShort && wasMerelyPatient(fetch)) {
+            fellShort = true;
+            return;
+        } else if (planned) {
             rate = Math.max(got, rate * (fetch.rung == reel.top() ? 1.5 : 1.2));
         } else if (fetch.isDone() || fetch.activeUs > fetch.plannedUs) {
             // One slow fetch may be chance. A second in a row is the supply.
@@ -211,12 +222,22 @@ final class Steering {
                 && 2 * pool.supply(rung, sequence, true) >= pool.supply(rung, sequence, false);
     }
 
-    /** By what factor a blind player's next rung may exceed its last. After a high price it climbs a rung at a time. */
-    private double mostClimb() {
+    /** By what factor a blind player's next rung may exceed its last. After a high price it climbs by degrees. */
+    private double mostClimb(Reel reel) {
         if (busyShare > STAY_PUT) {
             return busyShare > STEP_DOWN ? 0.2 : 1.01;
         }
-        return home.nowUs() - pricedUs < 2 * CALM_US ? 2.8 : Double.POSITIVE_INFINITY;
+        return home.nowUs() - pricedUs < 2 * CALM_US
+                ? StrictMath.pow(CLIMB, Math.max(1, (double) reel.periodUs() / CLIMB_US))
+                : Double.POSITIVE_INFINITY;
+    }
+
+    /** A fetch that has the time stays with a slow box. If no other was full, that says nothing about them. */
+    private boolean wasMerelyPatient(Fetch fetch) {
+        return fetch.isDone()
+                && fetch.rung > 0
+                && fetch.busy + fetch.stuck == 0
+                && fetch.dueUs() - home.nowUs() > allowedUs / 2;
     }
 
     private boolean isOverdue(Fetch fetch) {

@@ -1,0 +1,84 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Track;
+import hearthcast.protocol.transfer.Transfer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Once trouble is over, a player that follows advice is soon on the top rung again. */
+class RecoveryTest {
+    private static final int TOP = 0;
+    private static final int SEGMENTS = 8 * Shelf.RUN;
+    private static final long ELSEWHERE = SEGMENT + 6 * Shelf.RUN;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final Home viewer = stage.viewer(500);
+    private int sequence;
+    private int advised;
+
+    RecoveryTest() {
+        stage.catalog = Stage.ladder(SEGMENTS);
+        stage.shard(SHARD_A);
+        stage.transport.script = Scripted::flow;
+    }
+
+    @Test
+    void oneSlowBoxThatStillDeliversEarlyCostsNoStartItsTopRung() {
+        playThroughSlowBoxes(1);
+        assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);
+    }
+
+    @Test
+    void aSecondInARowDoes() {
+        playThroughSlowBoxes(2);
+        assertThat(viewer.outlook(ELSEWHERE)).isNotEqualTo(TOP);
+    }
+
+    @Test
+    void aPlayerThatCannotReadAheadClimbsBackThroughLongSegmentsInFortySeconds() {
+        int[] kbps = {4_000, 2_000, 1_000, 400};
+        stage.catalog = Stage.catalog(IntStream.range(0, kbps.length)
+                .mapToObj(track ->
+                        new Track(kbps[track], kbps[track] * 750, 6_000, SEGMENTS, track < 3 ? track + 1 : Track.NONE))
+                .toArray(Track[]::new));
+        stage.lend(40, 1);
+        play(4, 6_000);
+        assertThat(advised).isEqualTo(TOP);
+
+        stage.transport.script = each -> each.finish(Transfer.End.BROKEN);
+        stage.after(1_000_000, () -> stage.transport.script = Scripted::flow);
+        play(2, 6_000);
+        assertThat(advised).isNotEqualTo(TOP);
+        play(4, 6_000);
+        assertThat(advised).isEqualTo(TOP);
+    }
+
+    /** Each takes nearly as long as a fetch puts up with, and the segment is in well before it is needed. */
+    private void playThroughSlowBoxes(int segments) {
+        stage.lend(20, 1);
+        viewer.readAhead(4_000_000);
+        play(6, 4_000);
+        assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);
+        stage.transport.script = each -> each.flow(Stage.SEGMENT_BYTES * 10L / 38);
+        play(segments, 4_000);
+    }
+
+    private void play(int segments, int segmentMs) {
+        advised = sequence % Shelf.RUN == 0 ? viewer.outlook(SEGMENT + sequence) : advised;
+        for (int left = segments; left > 0; left--, sequence++) {
+            long segment = SegmentKey.of(0, advised, sequence);
+            Ending ending = new Ending();
+            viewer.request(segment, 4_000_000, sequence == 0, false, ending);
+            advised = viewer.outlook(SEGMENT + sequence + 1);
+            stage.runMs(segmentMs);
+            assertThat(ending.played).as("segment %d", sequence).isEqualTo(segment);
+        }
+    }
+}
