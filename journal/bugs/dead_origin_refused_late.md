@@ -1,15 +1,24 @@
 # With the only origin dead, a refusal was late and blamed the cap
 
-**Found by** a model tester of players. **The reason is fixed, and the lateness is open.**
+**Found by** a model tester of players.
 
 **How it showed.** Each 503 took 6.4 s and said that central was at its cap, ten seconds after the only origin had been killed.
 
 **Cause.** Only an origin's own word made a segment `UNAVAILABLE`, and all else was `NO_CAPACITY`.
 
-**Fix.** If no box has the segment, and every bid at an origin had its connection refused, the reason is `UNAVAILABLE`. An origin that is silent may be overloaded, and keeps the old reasons.
+**Fix of the reason.** If no box has the segment, and the latest bid at an origin had its connection refused, the reason is `UNAVAILABLE`. The first version asked that of every bid, and put
+"a source had begun" first. So an origin that was killed in mid-segment still gave `NO_CAPACITY` or `TOO_SLOW`, as a model tester of the fixes saw once.
 
-**What is left.** The refusal still comes at the deadline, not within 2 s. A refused connection is also what a restarting origin gives, and a request that waits gets its segment, where
-many players skip one that is refused. Ending requests early once origins had refused for 6 s was considered, and not built: a home's first request would still be late, and a
-patient one would no longer outlast a restart. A real fix needs shards to tell homes for how long an origin has been gone, which is a new field on the wire.
+**Fix of the lateness.** A refused connection is also what a restarting origin gives, and a request that waits gets its segment, where many players skip one that is refused. So the home must know how
+long the origin has been gone. That was first thought to need a new field on the wire. But a pass already says what its origin can spare, which is nothing for a silent one, and a number below zero now gives the seconds of that silence.
+Older homes read it as no room, and older shards never send it.
 
-**Tests.** `OriginOutageTest.anOriginThatTakesNoConnectionIsNotSaidToBeAtItsCap`, written first and seen to fail. `aRequestWaitsForAnOriginThatIsRestarting` pins what a fix must keep.
+An on-demand request ends early if it was made after 8 s of such silence, its own bid was refused or unanswered, a search of 1.2 s found no box, and no lower rung could stand in.
+The wait goes by the pool's age and not the request's, since the gateway asks twice.
+
+**Cost.** A request that is made more than 8 s into an outage no longer waits for its end, however patient it is. Live requests wait as before.
+
+**What is left.** A shard that has started since the origin died gives no pass at all, so its homes are still refused at their deadline, as `NO_CAPACITY`.
+
+**Tests.** In `OriginOutageTest`: `anOriginThatTakesNoConnectionIsNotSaidToBeAtItsCap`, `anOriginThatIsKilledInMidSegmentIsNotSaidToBeSlow` and `whatOnlyALongDeadOriginHasIsRefusedWithinTwoSeconds` were written first and seen to fail.
+Three more pin what the fix must keep. Of those, `aRequestWaitsForAnOriginThatIsRestarting` is stricter than it was, since its origin is now silent to shards too. The case's three refusals took 1.4 s each, and its control held.

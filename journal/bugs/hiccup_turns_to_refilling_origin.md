@@ -15,5 +15,9 @@ A first try left only the first such miss uncounted. The next ones counted again
 **Cost.** In those 3 s, a segment that the other lacks is refused later than 2 s. The first version waited for a dead origin too, on every request, so that each refusal took 6 s.
 A model tester of recent fixes showed that as `dead_origin_slows_refusal`. An origin that refuses connections is now never waited for; `anOriginThatHasLongBeenSilentDelaysNoRefusal` was seen to fail first.
 
-**Still open.** With that limit the case broke again, with 3 refusals in 114 requests, each after 0.3 s. Probably a home that still avoids the stalled origin after those 3 s asks only the refilling one.
-Giving the avoided origin one try for each request mended that in a unit test, but broke the 2 s beside an origin that stays silent, so it was not kept. A refilling origin needs an answer of its own, apart from "missing".
+**It came back.** With that limit the case broke again, with 3 refusals in 114 requests, each after 0.3 s. A home that still avoided the stalled origin after those 3 s asked only the refilling one.
+Giving the avoided origin one try for each request mended that in a unit test, but broke the 2 s beside an origin that stays silent, so it was not kept.
+
+**Second fix.** I had thought that a refilling origin needed an answer of its own. But shards already know, and give no pass for one. So when the only origin that has not failed lacks an awaited segment, the home
+asks for a new pass at once, and waits up to 0.5 s for it. That is for the stalled origin if the other is refilling. A refusal beside a silent origin comes that much later, and still within 2 s.
+`TwoOriginsTest.aHomeReturnsToAnOriginThatStalledBeforeItBelievesOneThatRefills` was seen to fail first. The case then held in 3 runs of 3, and so did its control.

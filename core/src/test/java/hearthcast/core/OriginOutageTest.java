@@ -8,10 +8,16 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.origin.Origin;
+import hearthcast.core.origin.OriginCounter;
 import hearthcast.protocol.message.CapacityDecoder;
+import hearthcast.protocol.transfer.Transfer;
 import hearthcast.protocol.wire.ServerLink;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,8 +42,7 @@ class OriginOutageTest {
     void aStartThatNothingCanSupplyDoesNotHoldUpATitleThatBoxesHave(boolean refusesConnections) {
         stage.lend(8, 4);
         origin.onPublished(LIVE);
-        stage.lost = datagram -> datagram.to() == ORIGIN;
-        (refusesConnections ? stage.transport.deadOrigins : stage.transport.silentOrigins).add(ORIGIN);
+        kill(refusesConnections);
         viewer.request(LIVE, 20_000_000, true, false, new Ending());
         stage.runMs(1_000);
 
@@ -57,14 +62,78 @@ class OriginOutageTest {
     }
 
     @Test
+    void anOriginThatIsKilledInMidSegmentIsNotSaidToBeSlow() {
+        stage.transport.script = _ -> {};
+        Ending ending = Ending.request(viewer);
+        stage.runUntil(() -> stage.transport.transfers.stream().anyMatch(Scripted::isOpen), 1_000);
+        kill(true);
+        stage.transport.transfers.getLast().finish(Transfer.End.BROKEN);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("UNAVAILABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatOnlyALongDeadOriginHasIsRefusedWithinTwoSeconds(boolean refusesConnections) {
+        kill(refusesConnections);
+        stage.runMs(10_000);
+        Ending ending = new Ending();
+        viewer.request(SEGMENT, 20_000_000, true, false, ending);
+        stage.runMs(2_000);
+        assertThat(ending.ends).containsExactly("UNAVAILABLE");
+    }
+
+    @Test
+    void aLongDeadOriginDoesNotCostTheLowestRungThatBoxesHave() {
+        for (int serial = 1; serial <= 4; serial++) {
+            MemoryCache cache = new MemoryCache();
+            cache.saveShelf(Shelf.of(SEGMENT), Reel.of(stage.catalog, SEGMENT).cell(0));
+            stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40), cache);
+        }
+        kill(true);
+        stage.runMs(13_000);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.played).isEqualTo(Stage.LOW);
+    }
+
+    @Test
+    void anOriginThatOnlyShardsCannotHearStillServes() {
+        stage.lost = datagram -> datagram.to() == ORIGIN;
+        stage.runMs(10_000);
+        stage.transport.script = transfer -> transfer.flow(700_000);
+        Ending ending = new Ending();
+        viewer.request(SEGMENT, 6_000_000, true, false, ending);
+        stage.runMs(6_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
     void aRequestWaitsForAnOriginThatIsRestarting() {
-        stage.transport.deadOrigins.add(ORIGIN);
+        kill(true);
         Ending ending = new Ending();
         viewer.request(SEGMENT, 20_000_000, false, false, ending);
         stage.runMs(12_000);
+        stage.lost = _ -> false;
         stage.transport.deadOrigins.clear();
         stage.runMs(8_000);
         assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void ticketsThatOvertakeEachOtherCostOnlyARetry() {
+        stage.catalog = Stage.film(64);
+        Origin roomy = stage.origin(10_000_000_000L);
+        Ending.request(viewer);
+        stage.runMs(3_000);
+        stage.path =
+                arrival -> stage.after(Math.max(4_000, 50_000 - 1_000L * stage.transport.transfers.size()), arrival);
+        List<Ending> endings = IntStream.range(1, 40)
+                .mapToObj(sequence -> Ending.request(viewer, SEGMENT + sequence % Shelf.RUN))
+                .toList();
+        stage.runMs(4_000);
+        assertThat(roomy.counters().get(OriginCounter.LEASES_STALE)).isPositive();
+        assertThat(endings).flatMap(ending -> ending.ends).hasSize(39).containsOnly("PLAYED");
     }
 
     @Test
@@ -78,6 +147,11 @@ class OriginOutageTest {
         stage.stop(SHARD_B);
         stage.runMs(2_500);
         assertThat(reportedDown().getLast()).isEqualTo(2);
+    }
+
+    private void kill(boolean refusesConnections) {
+        stage.lost = datagram -> datagram.to() == ORIGIN;
+        (refusesConnections ? stage.transport.deadOrigins : stage.transport.silentOrigins).add(ORIGIN);
     }
 
     private List<Long> reportedDown() {

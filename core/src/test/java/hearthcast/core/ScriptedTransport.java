@@ -19,6 +19,7 @@ import java.util.function.LongToIntFunction;
 /** Transfers that bid for their lease over the stage's paths, and then move only when a test says so. */
 final class ScriptedTransport implements Transport, Assembly {
     final class Scripted implements Transfer {
+        final long address;
         final Ticket ticket;
         final int first;
         int end;
@@ -33,7 +34,8 @@ final class ScriptedTransport implements Transport, Assembly {
         private boolean cutOff;
         private boolean ended;
 
-        Scripted(Ticket ticket, int first, int end, Listener listener) {
+        Scripted(long address, Ticket ticket, int first, int end, Listener listener) {
+            this.address = address;
             this.ticket = ticket;
             this.first = first;
             this.end = end;
@@ -189,7 +191,7 @@ final class ScriptedTransport implements Transport, Assembly {
 
     @Override
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
-        Scripted transfer = new Scripted(ticket, first, end, listener);
+        Scripted transfer = new Scripted(address, ticket, first, end, listener);
         transfers.add(transfer);
         if (emptyOrigins.contains(address)) {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.MISSING)));

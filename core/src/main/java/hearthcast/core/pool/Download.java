@@ -68,10 +68,11 @@ public abstract class Download {
     private int originRefusals;
     private int originMisses;
 
-    /** Its bids at origins that have failed, and those of them whose connection was refused. */
     private int originFailures;
+    /** Whether its latest bid at an origin had its connection refused, and whether that or silence was all that it got. */
+    private boolean originShut;
 
-    private int originsShut;
+    private boolean originUnheard;
     private int missedAt = -1;
 
     /** The origin that lacks it while the others are silent, or -1. */
@@ -159,7 +160,12 @@ public abstract class Download {
 
     /** Whether no box has it, and the only origin that answers does not either, or none takes a connection. */
     public final boolean seemsMissing() {
-        return (lackingAt >= 0 || (originsShut > 0 && originsShut == originFailures)) && holders() == 0;
+        return (lackingAt >= 0 || originShut) && holders() == 0;
+    }
+
+    /** Whether a search has found no box that has it, and no origin answers. */
+    public final boolean isOutOfReach() {
+        return originUnheard && holders() == 0 && ranges.stream().noneMatch(Range::isLeased) && pool.hasSearched();
     }
 
     /** Whether no box has it, no origin is sending it, and neither is about to for the first time. */
@@ -378,6 +384,8 @@ public abstract class Download {
     private void onOriginEnd(Range range, Transfer.End how, long nowUs) {
         Origins.Access used = Objects.requireNonNull(range.access);
         home.origins.onHeard(used);
+        originShut = how == Transfer.End.BROKEN && !range.isLeased();
+        originUnheard = originShut;
         if (how == Transfer.End.COMPLETE) {
             home.origins.onServed();
             pool.edge.onSeen(sequence, nowUs);
@@ -388,7 +396,6 @@ public abstract class Download {
         }
         boolean busy = how == Transfer.End.TURNED_AWAY || (how == Transfer.End.BROKEN && range.isLeased());
         originFailures++;
-        originsShut += how == Transfer.End.BROKEN && !busy ? 1 : 0;
         if (how == Transfer.End.MISSING) {
             onMissing(used, nowUs);
         } else {
@@ -420,7 +427,11 @@ public abstract class Download {
             return;
         }
         lackingAt = -1;
-        if (hasOther) {
+        // A shard gives no pass for an origin that is refilling, so its word goes before this one's.
+        boolean asksShard = isSilenceBehind && !pool.reel.isLive() && isAwaited() && originMisses == 0;
+        if (asksShard) {
+            pool.askAfresh();
+        } else if (hasOther) {
             pool.onShort(rung);
         }
         if (pool.reel.isLive()) {
@@ -436,7 +447,7 @@ public abstract class Download {
             missedAt = hasOther && originMisses % 2 == 0 ? used.place() : -1;
         } else if (originMisses + 1 >= MOST_MISSING) {
             originRestsUntilUs = nowUs + Backoff.spread(MISSING_FOR_US, home.random());
-        } else if (hasOther && (home.forCopy || (originMisses == 0 && home.origins.isNews(segment)))) {
+        } else if ((hasOther || asksShard) && (home.forCopy || (originMisses == 0 && home.origins.isNews(segment)))) {
             originRestsUntilUs = nowUs + OTHER_PASS_US;
             missedAt = used.place();
         } else {
@@ -464,6 +475,8 @@ public abstract class Download {
             home.onSilent(pool, range.link, range.isLeased());
         } else {
             originFailures++;
+            originShut = false;
+            originUnheard = !range.isLeased();
             home.origins.onTrouble();
             home.origins.onLowestFailed();
             Origins.Access used = Objects.requireNonNull(range.access);

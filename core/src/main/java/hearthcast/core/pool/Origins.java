@@ -34,6 +34,9 @@ public final class Origins {
     /** One that has been silent for longer is taken to be down. */
     private static final long STALL_US = 3_000_000;
 
+    /** One that shards have not heard from for longer is not just restarting. */
+    private static final long RESTART_US = 8_000_000;
+
     /** @param place the origin's, in the directory */
     record Access(Pass pass, Key key, int place, long address, long endUs) {}
 
@@ -53,6 +56,9 @@ public final class Origins {
     private int lackingPlace;
     private long lackedUs = Times.LONG_AGO;
     private double spareBytesPerS;
+    /** Since when the shard that gave the latest pass has not heard from its origin, which was the best that it had. */
+    private long unheardSinceUs = Times.NEVER;
+
     private long restsUntilUs;
     private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
@@ -69,6 +75,11 @@ public final class Origins {
     /** Whether an origin would stand in for missing boxes at this rate. */
     public boolean willDo(double bytesPerS) {
         return spareBytesPerS > SPARE_TIMES * bytesPerS && link.nowUs() - troubledUs > WARY_US;
+    }
+
+    /** Whether by then no origin had served for longer than a restart takes, as far as a shard can tell. */
+    public boolean wereGoneAt(long atUs) {
+        return unheardSinceUs < atUs - RESTART_US;
     }
 
     /** Until when whatever can wait should leave the origin alone. */
@@ -112,6 +123,7 @@ public final class Origins {
             access = new Access(pass, key, place, origins.get(place), endUs);
             passes.put(place, access);
             spareBytesPerS = field.spareBytesPerS();
+            unheardSinceUs = spareBytesPerS < 0 ? link.nowUs() + (long) (1e6 * spareBytesPerS) : Times.NEVER;
         }
     }
 

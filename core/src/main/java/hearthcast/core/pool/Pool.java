@@ -35,6 +35,9 @@ public final class Pool {
     /** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
     private static final double AMPLE_WEIGHT = 4;
 
+    /** The shards of other regions have been asked too within this time. */
+    private static final long SEARCH_US = 1_200_000;
+
     public final Reel reel;
     public final Edge edge;
 
@@ -45,6 +48,7 @@ public final class Pool {
     private final Search search;
     private final List<Link> links = new ArrayList<>();
     private final long renewUs;
+    private final long openedUs;
     private Stage stage = Stage.COMING;
     private int rungs = 1;
     private int sequence;
@@ -59,6 +63,7 @@ public final class Pool {
         this.stripe = stripe;
         edge = new Edge(reel.periodUs());
         sequence = reel.first();
+        openedUs = home.nowUs();
         renewUs = RENEW_US + home.random().nextLong(RENEW_US);
         search = new Search(home, this);
     }
@@ -112,6 +117,15 @@ public final class Pool {
     /** Whether the first boxes may still be about to answer. */
     public boolean isConnecting() {
         return search.isBeginning();
+    }
+
+    /** Whether shards have had time to name its boxes, and those to answer. */
+    boolean hasSearched() {
+        return home.nowUs() - openedUs >= SEARCH_US
+                && !isNew()
+                && !isConnecting()
+                && !isUnanswered()
+                && links.stream().noneMatch(Link::isConnecting);
     }
 
     public boolean isUnanswered() {

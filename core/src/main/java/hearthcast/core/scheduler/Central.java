@@ -40,6 +40,15 @@ final class Central {
             this.address = address;
         }
 
+        boolean isSilent(long nowUs) {
+            return stampUs != Times.LONG_AGO && nowUs - stampUs > VALID_US;
+        }
+
+        /** What a pass says of it: the bytes a second that it can spare or, below zero, the seconds of its silence. */
+        double spare(long nowUs) {
+            return isSilent(nowUs) ? (double) (stampUs - nowUs) / 1e6 : (double) spareBytesPerS;
+        }
+
         /** Whether what cannot wait takes nearly all that it can send. */
         boolean isFull() {
             return spareBytesPerS <= bytesPerS / 10;
@@ -82,8 +91,8 @@ final class Central {
     }
 
     /**
-     * An origin in proportion to what it can send, and if possible one that has not failed the asker. One that has fallen
-     * silent comes last, since it may be back before the pass ends.
+     * An origin in proportion to what it can send, and if possible one that has not failed the asker, and has room for one
+     * who cannot wait. One that has fallen silent comes last, since it may be back before the pass ends.
      */
     @Nullable
     Origin pick(Question ask) {
@@ -91,8 +100,10 @@ final class Central {
         double best = 0;
         asks++;
         for (Origin origin : origins) {
-            boolean silent = origin.stampUs != Times.LONG_AGO && ask.nowUs - origin.stampUs > VALID_US;
-            double weight = (silent ? 1e-3 : (double) origin.bytesPerS) * (ask.avoids(~origin.place) ? 1e-6 : 1);
+            double weight = origin.isSilent(ask.nowUs)
+                    ? 1e-3
+                    : (double) origin.bytesPerS * (ask.urgent && origin.isFull() ? 1e-3 : 1);
+            weight *= ask.avoids(~origin.place) ? 1e-6 : 1;
             // A home keeps its connection, so it is sent to the same one each time (weighted rendezvous hashing).
             double draw = origins.size() == 1
                     ? weight

@@ -147,7 +147,7 @@ final class Placer {
                 list,
                 origin,
                 ask.forCopy ? copyStanding : Pass.VIEWER,
-                origin == null ? 0 : (double) origin.spareBytesPerS);
+                origin == null ? 0 : origin.spare(ask.nowUs));
     }
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link, long account) {

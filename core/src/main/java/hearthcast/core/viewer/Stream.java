@@ -467,7 +467,7 @@ final class Stream {
             return false;
         }
         deadline.allowForLateness(home.alarm.lateUs(nowUs));
-        boolean missing = !reel.isLive() && best.isMissing();
+        boolean missing = want.isUnavailable(best);
         boolean over = nowUs >= deadline.endUs() || missing;
         Fetch played = want.playable(over);
         if (played == null && !over) {
@@ -492,7 +492,7 @@ final class Stream {
     private Refusal reason(Fetch fetch) {
         Pool pool = fetch.pool;
         boolean capped = fetch.holders() == 0 && home.origins.lacks(reel.bytesPerS(fetch.rung));
-        if (fetch.wasLeased()) {
+        if (fetch.wasLeased() && !fetch.seemsMissing()) {
             return capped ? Refusal.NO_CAPACITY : Refusal.TOO_SLOW;
         } else if (pool.isUnanswered()) {
             return Refusal.NO_SCHEDULER;

@@ -43,6 +43,7 @@ final class Want {
     private int askedRung;
 
     private boolean mayDowngrade;
+    private long askedUs;
 
     /** How many times its track's mean it is taken to be, until a chunk shows its size. */
     private double swell = 1;
@@ -64,6 +65,7 @@ final class Want {
     /** Makes it a request. One that will take no other rung is put on its own. */
     void ask(int rung, boolean orLower, Requester by, Deadline until) {
         askedRung = rung;
+        askedUs = home.nowUs();
         mayDowngrade = orLower;
         requester = by;
         deadline = until;
@@ -75,6 +77,16 @@ final class Want {
     /** Whether the lowest rung may stand in. For what is only read ahead, that goes by the player's habit. */
     boolean takesAny(boolean asUsual) {
         return !fixed && (requester == null ? asUsual : mayDowngrade);
+    }
+
+    /**
+     * Whether nothing can supply its request. One that was made while an origin might only be restarting waits for it, and so
+     * does one that a lower rung may yet serve.
+     */
+    boolean isUnavailable(Fetch fetch) {
+        boolean isLastChoice = fetch.rung == 0 || !takesAny(false);
+        return !pool.reel.isLive()
+                && (fetch.isMissing() || (isLastChoice && home.origins.wereGoneAt(askedUs) && fetch.isOutOfReach()));
     }
 
     void dueAt(long atUs) {

@@ -1,0 +1,74 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.ORIGIN;
+import static hearthcast.core.Stage.SHARD_A;
+import static hearthcast.core.Stage.SHARD_B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.origin.Origin;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Homes turn to the origin that can serve them. The second talks to shards, and sends no segments. */
+class TwoOriginsTest {
+    private static final long SECOND_ORIGIN = ORIGIN + 10;
+
+    private final Stage stage = new Stage(SHARD_A, SHARD_B);
+    private final List<Home> homes =
+            IntStream.range(50, 62).mapToObj(stage::viewer).toList();
+
+    TwoOriginsTest() {
+        stage.catalog = Stage.film(16);
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+    }
+
+    @Test
+    void aHomeReturnsToAnOriginThatStalledBeforeItBelievesOneThatRefills() {
+        origins(100_000_000);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        homes.forEach(Ending::request);
+        stage.runMs(4_000);
+        startSecond(100_000_000).lend(false);
+
+        stage.transport.silentOrigins.add(ORIGIN);
+        homes.forEach(home -> home.request(Stage.SEGMENT + 1, 6_000_000, false, true, new Ending()));
+        stage.runMs(5_000);
+        stage.transport.silentOrigins.clear();
+        List<Ending> endings = homes.stream()
+                .map(home -> Ending.request(home, Stage.SEGMENT + 2))
+                .toList();
+        stage.runMs(4_000);
+        assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void homesLeaveAFullOriginForOneWithRoom() {
+        origins(1_000_000);
+        homes.forEach(Ending::request);
+        stage.runMs(3_000);
+
+        IntStream.range(70, 82).mapToObj(stage::viewer).forEach(Ending::request);
+        stage.runMs(100);
+        assertThat(stage.transport.transfers)
+                .filteredOn(transfer -> transfer.ticket.holder() >= Stage.id(70))
+                .isNotEmpty()
+                .allMatch(transfer -> transfer.address == SECOND_ORIGIN);
+    }
+
+    private void origins(long capBytesPerS) {
+        stage.origin(capBytesPerS, List.of(SECOND_ORIGIN, ORIGIN));
+        startSecond(capBytesPerS);
+        stage.runMs(2_000);
+    }
+
+    private Origin startSecond(long capBytesPerS) {
+        return stage.start(
+                SECOND_ORIGIN,
+                env -> new Origin(env, () -> Stage.KEYS, stage, new EgressLimiter(capBytesPerS, env.nowUs())));
+    }
+}
