@@ -81,6 +81,15 @@ class OriginTest {
     }
 
     @Test
+    void aSegmentThatIsSlowToSpreadDoesNotBecomeAFirstCopyEveryMinute() {
+        bid(Need.FIRST_COPY_OF_LOWEST, 0).upload.end(0, 0);
+        stage.runMs(70_000);
+        bid(Need.FIRST_COPY_OF_LOWEST, 1).upload.end(0, 0);
+        int first = origin.level(box.centralTicket(LOW + 2, Rank.RESCUE, 0));
+        assertThat(origin.level(box.centralTicket(LOW, Rank.RESCUE, 0))).isLessThan(first);
+    }
+
+    @Test
     void aFirstCopyThatWasCutOffIsStillTheFirst() {
         Bid first = bid(Need.FIRST_COPY_OF_TOP, 0);
         bid(Need.RESCUE, 1).upload.end(0, 0);

@@ -11,15 +11,19 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Track;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a shard has runs copied, and what a box does with them. Shelves are left as they are. */
@@ -59,6 +63,29 @@ class RunCopiesTest {
                         caches.stream().mapToInt(cache -> cache.put.size()).sum());
         stage.stop(Stage.ORIGIN);
         assertThat(watch(SEGMENT)).isEqualTo(Shelf.RUN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "6, true"})
+    void aColdRunsDearLowestRungGoesAheadOfViewersOnlyForACrowd(int viewers, boolean goesAhead) {
+        stage.catalog = Stage.catalog(
+                new Track(4_000, Stage.SEGMENT_BYTES, 4_000, 2 * Shelf.RUN, 1),
+                new Track(2_000, Stage.SEGMENT_BYTES / 2, 4_000, 2 * Shelf.RUN, Track.NONE));
+        stage.origin(50_000_000);
+        lend(20, 0);
+        // The other run's viewers show the shard that its shelves are bare.
+        IntStream.range(0, 4).forEach(_ -> Ending.request(stage.viewer(homes++), NEXT_RUN));
+        stage.runMs(30_000);
+        IntStream.range(0, viewers).forEach(_ -> Ending.request(stage.viewer(homes++)));
+        stage.runMs(30_000);
+
+        List<Rank> ranks = stage.transport.transfers.stream()
+                .filter(each -> each.ticket.holder() <= Stage.id(20))
+                .filter(each -> SegmentKey.sequence(each.ticket.segment()) < Shelf.RUN)
+                .map(each -> each.ticket.plea().rank())
+                .toList();
+        assertThat(ranks).isNotEmpty();
+        assertThat(ranks.contains(Rank.RESCUE)).isEqualTo(goesAhead);
     }
 
     @Test

@@ -179,8 +179,11 @@ public final class BoxAgent implements Source {
             if (shardIsYoung) {
                 membership.checkSoon();
             }
-            if (stock.copies.find(guest.reel) instanceof Relay relay) {
+            Copy copy = stock.copies.find(guest.reel);
+            if (copy instanceof Relay relay) {
                 relay.onWanted(guest.rungs, guest.sequence, link.nowUs());
+            } else if (copy instanceof RunCopy run) {
+                run.onWatchedBy(guests.viewers(guest.reel));
             }
         }
 

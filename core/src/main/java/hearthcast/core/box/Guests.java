@@ -164,7 +164,7 @@ final class Guests {
         }
     }
 
-    private int viewers(Reel reel) {
+    int viewers(Reel reel) {
         int count = 0;
         for (Guest guest : open) {
             count += guest.stage == Stage.PLAYING && !guest.isForCopy() && guest.reel.isSame(reel) ? 1 : 0;

@@ -27,6 +27,9 @@ final class RunCopy extends Copy {
 
     private static final long RARE_US = 500_000;
 
+    /** So many viewers make a copy pressing, as they do for the shard. */
+    private static final int CROWD = 3;
+
     private static final long NEWS_EVERY_US = 400_000;
 
     /** A box wakes for every datagram, and a plan looks at the whole run. */
@@ -106,6 +109,12 @@ final class RunCopy extends Copy {
         rungs |= 1 << rung;
         whole = false;
         planUs = 0;
+    }
+
+    /** A dear copy that was ordered for a lone viewer becomes pressing once a crowd waits for it. */
+    void onWatchedBy(int viewers) {
+        crowded |= viewers >= CROWD && !reel.isCheap() && store.isBare();
+        pressing |= crowded;
     }
 
     @Override
@@ -197,7 +206,7 @@ final class RunCopy extends Copy {
         // A crowd is spread over the whole run, and turns to the origin for every segment that no box has yet.
         boolean awaited = crowded && lowest && download.holders() == 0;
         // Where even the lowest rung is dear, viewers would use up its first holders, and it would never spread.
-        boolean rare = thronged && lowest && store.isBare() && !reel.isCheap() && download.holders() < FEW_HOLDERS;
+        boolean rare = thronged && lowest && !reel.isCheap() && download.holders() < FEW_HOLDERS;
         rank = awaited || rare ? Rank.RESCUE : unwanted ? Rank.BACKGROUND : rank;
         download.plan(rank, nowUs + (rare ? RARE_US : leftUs) + nth, originUs);
     }

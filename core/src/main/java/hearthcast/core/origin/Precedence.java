@@ -35,8 +35,11 @@ final class Precedence {
         FIRST
     }
 
-    /** Copies of a segment are counted for this long. */
-    private static final long COUNTED_US = 60_000_000;
+    /** Copies of a segment are counted for this long, or for the shorter time while more segments than this are. */
+    private static final long COUNTED_US = 600_000_000;
+
+    private static final long LEAST_COUNTED_US = 60_000_000;
+    private static final int MOST_COUNTED = 1 << 16;
 
     /** A root that was sent a stripe this long ago would have passed it on by now, so another may take its place. */
     private static final long PASSED_ON_US = 700_000;
@@ -114,7 +117,9 @@ final class Precedence {
         if (!pass.isForCopy()) {
             return () -> {};
         }
-        while (!copies.isEmpty() && nowUs - copies.firstEntry().getValue().sinceUs > COUNTED_US) {
+        while (!copies.isEmpty()
+                && nowUs - copies.firstEntry().getValue().sinceUs
+                        > (copies.size() > MOST_COUNTED ? LEAST_COUNTED_US : COUNTED_US)) {
             copies.pollFirstEntry();
         }
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));

@@ -12,10 +12,14 @@ final class Neighbours {
     /** How long a measured speed stands before its box gets another try. */
     static final long SPEED_VALID_US = 8_000_000;
 
+    /** The link from other regions is full while none of their boxes gives this share of its advertised speed. */
+    private static final double FULL_LINK_SHARE = 0.15;
+
     private long roundTripUs = 80_000;
     private boolean timed;
     private double realShare = 1;
     private double farBytesPerS;
+    private double farShare;
     private long farUs = Times.LONG_AGO;
 
     long roundTripUs() {
@@ -42,9 +46,16 @@ final class Neighbours {
     }
 
     /** Boxes of other regions share one link, and so one speed. */
-    void onFarSpeed(double bytesPerS, long nowUs) {
-        farBytesPerS = nowUs - farUs > SPEED_VALID_US ? bytesPerS : Math.max(bytesPerS, 0.9 * farBytesPerS);
+    void onFarSpeed(double bytesPerS, double shareOfAdvertised, long nowUs) {
+        double kept = nowUs - farUs > SPEED_VALID_US ? 0 : 0.9;
+        farBytesPerS = Math.max(bytesPerS, kept * farBytesPerS);
+        farShare = Math.max(shareOfAdvertised, kept * farShare);
         farUs = nowUs;
+    }
+
+    /** Whether it was the link that held other regions' boxes back, when they were last used. */
+    boolean isLinkFull() {
+        return farShare < FULL_LINK_SHARE;
     }
 
     /** Unlimited unless it was measured within this time. */

@@ -31,6 +31,8 @@ public final class Pool {
     private static final double FAR_WEIGHT = 0.05;
 
     private static final double FAR_LEAST_SHARE = 0.15;
+    /** A dear rung that crawls over a full link only keeps the box's slot from its own neighbours, however urgent it is. */
+    private static final double FULL_LINK_LEAST_SHARE = 0.5;
 
     /** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
     private static final double AMPLE_WEIGHT = 4;
@@ -359,8 +361,10 @@ public final class Pool {
     /** A draw, weighted by speed, among the boxes that have some of these chunks and are worth a try. */
     @Nullable
     Link choose(int rung, int number, int chunks, Rank rank, double leastBytesPerS, long nowUs) {
-        double farLeast =
-                Math.max(leastBytesPerS, Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE * reel.bytesPerS(rung) : 0);
+        double farShare = home.neighbours.isLinkFull() && !reel.isCheap()
+                ? FULL_LINK_LEAST_SHARE
+                : Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE : 0;
+        double farLeast = Math.max(leastBytesPerS, farShare * reel.bytesPerS(rung));
         boolean farWillDo = home.neighbours.farBytesPerS(Neighbours.SPEED_VALID_US, nowUs) >= farLeast;
         Link best = null;
         double bestDraw = 0;

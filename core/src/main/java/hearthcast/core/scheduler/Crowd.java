@@ -20,6 +20,8 @@ final class Crowd {
 
     private static final double JOINING_US = 2_000_000;
 
+    /** With so many viewers of a run, its copies do more good than any one viewer's fetch. */
+    private static final int THRONG = 20;
     /** Sums are made afresh at most this often, so the cost of an ask does not grow with the crowd. */
     private static final long RECOUNT_US = 1_000_000;
 
@@ -93,6 +95,10 @@ final class Crowd {
     /** Those that are here, and those that are about to be. */
     double viewers(long nowUs) {
         return present(nowUs) + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US;
+    }
+
+    boolean isThrong(long nowUs) {
+        return present(nowUs) >= THRONG;
     }
 
     int present(long nowUs) {

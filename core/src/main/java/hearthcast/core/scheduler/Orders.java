@@ -26,9 +26,6 @@ final class Orders {
     /** Beyond the first few, a relay must be able to send so many times what it takes in, or relays run away. */
     private static final double RELAY_GAIN = 3;
 
-    /** With so many viewers of a run, its copies do more good than any one viewer's fetch. */
-    private static final int THRONG = 20;
-
     /** A stripe has so many roots, and one more for every ten relays. */
     private static final int LEAST_ROOTS = 2;
 
@@ -75,9 +72,10 @@ final class Orders {
      * Has a box that the asker can reach copy its run, if one has room.
      *
      * @param reservedShare of each cache, which this copy must leave free
+     * @param leastBytesPerS what the box must be able to send
      */
     @Nullable
-    Member copy(Crowd crowd, Question ask, int rung, boolean pressing, double reservedShare) {
+    Member copy(Crowd crowd, Question ask, int rung, boolean pressing, double reservedShare, double leastBytesPerS) {
         Reel reel = crowd.reel;
         Crowd.Carriers carriers = crowd.carriers(-1);
         int others = rung > 0 ? carriers.upper : carriers.count;
@@ -86,13 +84,14 @@ final class Orders {
         Member box = recruit(ask, others < 2, ask.nowUs, each -> {
             Carried had = Crowds.carried(each, crowd);
             return (had == null ? each.copies.size() < Sizes.MAX_COPIES : had.rung == 0 && rung > 0)
+                    && roster.capacity(each) >= leastBytesPerS
                     && each.roomBytes - reservedShare * (double) each.cacheBytes >= bytes
                     && (index.cells(shelf, each) & reel.cell(rung)) == 0;
         });
         if (box != null) {
             box.roomBytes -= bytes;
             begin(box, crowd, -1, rung, others == 0, ask.sequence(), ask.nowUs)
-                    .pressing((short) (!pressing ? 0 : crowd.present(ask.nowUs) < THRONG ? 1 : 2));
+                    .pressing((short) (!pressing ? 0 : crowd.isThrong(ask.nowUs) ? 2 : 1));
             send(box, order.neededUs(ask.neededUs).liveEdge(-1).edgeAgeUs(0));
         }
         return box;

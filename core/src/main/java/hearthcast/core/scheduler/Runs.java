@@ -22,6 +22,8 @@ final class Runs {
     private static final double BUSIEST = 0.75;
 
     private static final int MOST_ORDERS = 4;
+    /** A hot run's copy takes a viewer's share from its holders. Where that is dear, its box must send this many times as much. */
+    private static final double GAIN = 3;
 
     /**
      * Notices are most of a shard's work. Below this load a modest asker gets so few boxes, if they can send its rung as many
@@ -84,12 +86,16 @@ final class Runs {
                 unheldShare += ((list.held ? 0 : 1) - unheldShare) / Math.max(4, asks);
             }
         }
-        if (crowd != null
-                && mayOrder
-                && (isCold() || (!unsettled && !census.isOutage() && !census.isGrowing() && census.load() < BUSIEST))) {
+        if (crowd != null && mayOrder && (isCold() || (!mayWait(crowd, ask.nowUs) && census.load() < BUSIEST))) {
             order(ask, crowd, rung, list);
         }
         return more;
+    }
+
+    /** Its holders may be about to return. A throng with no cheap rung to fall to is refused meanwhile, and cannot wait. */
+    private boolean mayWait(Crowd crowd, long nowUs) {
+        return (unsettled || census.isOutage() || census.isGrowing())
+                && (!crowd.isThrong(nowUs) || crowd.reel.isCheap());
     }
 
     private void order(Question ask, Crowd crowd, int rung, Shortlist list) {
@@ -112,8 +118,11 @@ final class Runs {
                     && (list.wishedBytesPerS + copies.upperBytesPerS < HOT_UPPER * viewers * reel.bytesPerS(rung)
                             || (cold && !list.held && copies.upper < THIN));
             boolean wantsLow = (thin || lowShort) && list.holders + copies.count <= 2 * (THIN + viewers);
-            Member box = upperShort ? orders.copy(crowd, ask, rung, true, cold ? LOWEST_SHARE : 0) : null;
-            box = box == null && wantsLow ? orders.copy(crowd, ask, 0, lowShort, 0) : box;
+            // A pressing copy's lowest rung goes ahead of viewers at the origin, so it must be cheap or serve several.
+            boolean pressing = viewers > 2 || reel.isCheap();
+            Member box = upperShort ? orders.copy(crowd, ask, rung, pressing, cold ? LOWEST_SHARE : 0, 0) : null;
+            double leastBytesPerS = cold || reel.isCheap() || copies.count < THIN ? 0 : GAIN * reel.bytesPerS(0);
+            box = box == null && wantsLow ? orders.copy(crowd, ask, 0, lowShort, 0, leastBytesPerS) : box;
             if (box == null) {
                 return;
             }

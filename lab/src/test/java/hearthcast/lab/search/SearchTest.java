@@ -91,6 +91,19 @@ class SearchTest {
                 .allMatch(outcome -> outcome.problem().isEmpty());
     }
 
+    /**
+     * A crowd comes to a title with one rung while a region's scheduler restarts. A twentieth of all requests are refused even
+     * before that, and without copies that keep ahead of the crowd most of its own are.
+     */
+    @Test
+    void aSurgeOnATitleWithOneRungDoesNotCollapse() {
+        Scenario world = Scenario.parse(WorldGenerator.draw(2683, 900), "world");
+        WorldOutcome outcome = WorldOutcome.of(world, ProductPolicy.DEFAULT, false);
+
+        assertThat(outcome.problem()).isEmpty();
+        assertThat(outcome.refused()).isLessThan(15_000);
+    }
+
     /** The first refuses too much, and the second downgrades too much. */
     @Test
     @ExpectedToFail(value = "some worlds get far less than they could supply", withExceptions = AssertionError.class)
