@@ -95,6 +95,29 @@ class AdviceTest {
         assertThat(left.ends).containsExactly("TOO_SLOW");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {75_000, 100_000, 250_000})
+    void onAThinLineARequestThatThePlayerHasLeftCostsNoLowerOne(int lineBytesPerS) {
+        stage.transport.script = _ -> {};
+        for (int step = 0; step < 3_000; step++) {
+            stage.after(step * 10_000L, () -> {
+                List<Scripted> open = stage.transport.transfers.stream()
+                        .filter(Scripted::isOpen)
+                        .toList();
+                open.forEach(transfer -> transfer.receive(lineBytesPerS / 100 / open.size()));
+            });
+        }
+        viewer.request(SEGMENT, 20_000_000, false, false, new Ending());
+        viewer.outlook(SEGMENT + 1);
+        stage.runMs(1_000);
+        for (int sequence = 0; sequence < 5; sequence++) {
+            Ending next = new Ending();
+            viewer.request(Stage.LOW + sequence, 4_000_000, false, false, next);
+            stage.runMs(4_000);
+            assertThat(next.ends).as("segment %d", sequence).containsExactly("PLAYED");
+        }
+    }
+
     @Test
     void oneSegmentThatIsAskedForOnTwoRungsIsPlayedOnBoth() {
         play(0, (_, advised) -> advised);
