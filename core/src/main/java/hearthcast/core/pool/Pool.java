@@ -31,9 +31,14 @@ public final class Pool {
     private static final double FAR_WEIGHT = 0.05;
 
     private static final double FAR_LEAST_SHARE = 0.15;
+    /** A dear rung that crawls over a full link only keeps the box's slot from its own neighbours, however urgent it is. */
+    private static final double FULL_LINK_LEAST_SHARE = 0.5;
 
     /** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
     private static final double AMPLE_WEIGHT = 4;
+
+    /** The shards of other regions have been asked too within this time. */
+    private static final long SEARCH_US = 1_200_000;
 
     public final Reel reel;
     public final Edge edge;
@@ -45,6 +50,7 @@ public final class Pool {
     private final Search search;
     private final List<Link> links = new ArrayList<>();
     private final long renewUs;
+    private final long openedUs;
     private Stage stage = Stage.COMING;
     private int rungs = 1;
     private int sequence;
@@ -59,6 +65,7 @@ public final class Pool {
         this.stripe = stripe;
         edge = new Edge(reel.periodUs());
         sequence = reel.first();
+        openedUs = home.nowUs();
         renewUs = RENEW_US + home.random().nextLong(RENEW_US);
         search = new Search(home, this);
     }
@@ -112,6 +119,15 @@ public final class Pool {
     /** Whether the first boxes may still be about to answer. */
     public boolean isConnecting() {
         return search.isBeginning();
+    }
+
+    /** Whether shards have had time to name its boxes, and those to answer. */
+    boolean hasSearched() {
+        return home.nowUs() - openedUs >= SEARCH_US
+                && !isNew()
+                && !isConnecting()
+                && !isUnanswered()
+                && links.stream().noneMatch(Link::isConnecting);
     }
 
     public boolean isUnanswered() {
@@ -345,8 +361,10 @@ public final class Pool {
     /** A draw, weighted by speed, among the boxes that have some of these chunks and are worth a try. */
     @Nullable
     Link choose(int rung, int number, int chunks, Rank rank, double leastBytesPerS, long nowUs) {
-        double farLeast =
-                Math.max(leastBytesPerS, Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE * reel.bytesPerS(rung) : 0);
+        double farShare = home.neighbours.isLinkFull() && !reel.isCheap()
+                ? FULL_LINK_LEAST_SHARE
+                : Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE : 0;
+        double farLeast = Math.max(leastBytesPerS, farShare * reel.bytesPerS(rung));
         boolean farWillDo = home.neighbours.farBytesPerS(Neighbours.SPEED_VALID_US, nowUs) >= farLeast;
         Link best = null;
         double bestDraw = 0;
