@@ -56,4 +56,5 @@ Five of the 127 refuse less, and four more: 500036 (2,230 to 3,236, under a boun
 Five of the 127 had been run with drafts, so they are not wholly fresh. The reference scenarios, which are far larger, were not run.
 
 **Tests.** `SearchTest.aSurgeOnATitleWithOneRungDoesNotCollapse`, whose world is 2683, and `OriginTest.aSegmentThatIsSlowToSpreadDoesNotBecomeAFirstCopyEveryMinute`.
+Both were written after the fixes. The second was then seen to fail without them, and the first has its limit between the world's two figures.
 `SearchTest.twoOrdinaryWorldsMeetTheMarks` is still expected to fail. Its world 9 loses 60% of its boxes, and with them every holder of some runs, under a cap of 16 viewers' worth.
