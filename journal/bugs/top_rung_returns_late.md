@@ -6,12 +6,13 @@
 
 ## Causes
 
-A sweep at e04b115a, of 560 seeds and the 532 warm ones with HLS players among 1,300 more, found four. Each late downgrade was traced to the rule that advised it, and each cluster but 922228 was also run without its faults.
+A sweep at e04b115a, of 570 seeds and the 532 warm ones with HLS players among 1,300 more, found four. Each late downgrade was traced to the rule that advised it, and each cluster but 922228 was also run without its faults.
 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 910719 | The price wound up. One fetch met dozens of boxes that had just restarted, which drove the share of busy tries far past the 0.45 at which a blind player drops. On the lowest rung it makes one try a segment, so that took 24 s to lapse. It then climbed a rung a segment, and these were 6 s long. | The share stops at 0.6. The climb is a rung a segment or every 4 s, whichever is quicker. |
 | 921356, 922228 | No fault at all. A fetch with time in hand stays with a slow box for up to 4 s, but `Steering` took over 3.5 s for a shortage. It cut its rate to a third, and the next title began with two low segments. | A slow fetch that met no full box, and ended with time to spare, counts only if the next is slow too. |
+| 921840 | A home's first list of boxes was thin, during a fault, and the next was good. Had that one come over 30 s later it would have counted as plenty; coming sooner, it did not until a third, a minute on. | A thin list lapses after 30 s if the latest was good. |
 | 910533, 921860 | **Open,** and no matter of recovery: both are as bad without faults. See below. | |
 
 **Tests.** `RecoveryTest`, written first and seen to fail.
@@ -26,7 +27,12 @@ Refused in the whole run, and downgraded from 40 s after the last fault, before 
 | That, and the price's ceiling | 160, blind | 18,856; 18,784 | 39; 30 | Kept: 910719 has 1 |
 | A patient fetch is no trouble, but still cuts the rate | 238, warm HLS | 25,171; 25,155 | 77; 63 | Not enough for 922228 |
 | A patient fetch is neither | The same | 25,171; 25,162 | 77; 60 | Kept |
+| A thin list lapses after a good one | The same | 25,171; 25,181 | 77; 66 | Kept |
 | The price lapses when it is read, not at the next try | 910719 | 1; 10 | 16; 12 | Dropped |
+
+Each row also had [two changes to fills](unfit_fill_is_ordered_for_ever.md). With all that were kept, the 54 fresh worlds that fit of 95000 to 95059 (300 boxes) refused 19 for 23, and the 24 with
+blind players of 95060 to 95259 refused 173 for 182. Before the thin lists' change, eight small scenarios refused nothing, as before, and downgraded the same but for `homes-outage`, with 366 for 355:
+`homes-match`, `homes-evening`, `homes-smoke`, `town-blackout`, `town-final`, `opening-night` and `village` were the others. The large reference scenarios were not run.
 
 ## Still open: caches that cannot hold one run
 

@@ -30,6 +30,18 @@ class RecoveryTest {
     }
 
     @Test
+    void aHomeThatBeganAmongFewBoxesAndHasSinceFoundPlentyStartsOnTheTopRung() {
+        stage.lend(2, 1);
+        play(2, 4_000);
+        IntStream.rangeClosed(3, 20).forEach(serial -> stage.box(serial, 1));
+        stage.runMs(13_000);
+        sequence = Shelf.RUN;
+        play(9, 4_000);
+
+        assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);
+    }
+
+    @Test
     void oneSlowBoxThatStillDeliversEarlyCostsNoStartItsTopRung() {
         playThroughSlowBoxes(1);
         assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);

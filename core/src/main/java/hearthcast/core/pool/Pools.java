@@ -52,6 +52,7 @@ public final class Pools {
     /** Whether it was, before the latest thin lists. Those then count as an outage, and not as the fleet's usual state. */
     private boolean wasPlentiful;
 
+    private boolean wasLatestEnough;
     private boolean blind;
 
     /** @param ownShard for copies, the shard that the box has joined, or 0; null for a player */
@@ -120,7 +121,7 @@ public final class Pools {
     public boolean isPlentiful() {
         // A home that started during an outage has seen nothing better, but it has seen its boxes go.
         boolean wasOutage = wasPlentiful || (thinUs != Times.LONG_AGO && Math.abs(doubtedUs - thinUs) < SHAKEN_US);
-        boolean isOver = wasOutage && nowUs() - thinUs > SHAKEN_US;
+        boolean isOver = (wasOutage || wasLatestEnough) && nowUs() - thinUs > SHAKEN_US;
         return (plenty > PLENTIFUL || isOver) && nowUs() - doubtedUs > SHAKEN_US;
     }
 
@@ -191,6 +192,7 @@ public final class Pools {
             wasPlentiful = plenty > PLENTIFUL;
             plenty = Math.max(plenty, PLENTIFUL);
         }
+        wasLatestEnough = enough;
         plenty = enough ? (1 + plenty) / 2 : plenty / 4;
         thinUs = enough ? thinUs : nowUs();
     }
