@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.origin.Origin;
 import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,31 @@ class StrainTest {
         stage.transport.script = Scripted::flow;
         play(3);
         assertThat(play(5)).containsOnly(LOWEST);
+    }
+
+    @Test
+    void strainedViewersPlayAChannelAgainAsSoonAsItsRelaysHaveIt() {
+        Origin origin = stage.origin(20_000_000);
+        List<Home> crowd = IntStream.range(100, 112).mapToObj(stage::viewer).toList();
+        IntStream.range(100, 112).forEach(serial -> stage.lateUs.put(Stage.address(serial), 60_000L));
+        watchLive(origin, crowd, 4);
+        stage.transport.silentOrigins.add(Stage.ORIGIN);
+        watchLive(origin, crowd, 6);
+        stage.transport.silentOrigins.clear();
+        watchLive(origin, crowd, 1);
+
+        assertThat(watchLive(origin, crowd, 3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
+    }
+
+    private List<Ending> watchLive(Origin origin, List<Home> crowd, int segments) {
+        List<Ending> endings = new ArrayList<>();
+        for (int left = segments; left > 0; left--, sequence++) {
+            origin.onPublished(SegmentKey.of(1, 0, sequence));
+            origin.onPublished(SegmentKey.of(1, 1, sequence));
+            crowd.forEach(home -> endings.add(Ending.request(home, Stage.LIVE + sequence)));
+            stage.runMs(4_000);
+        }
+        return endings;
     }
 
     private void lateMs(long lateMs) {

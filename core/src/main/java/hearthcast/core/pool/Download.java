@@ -247,6 +247,9 @@ public abstract class Download {
     /** Finds sources for the chunks that are not on their way in good time. */
     public final void dial(long nowUs) {
         int free = uncovered(nowUs);
+        if (free != 0 && nowUs < home.alarm.strain.restsUntilUs() && holders() > 0) {
+            home.alarm.strain.onBoxAtHand();
+        }
         while (free != 0 && nowUs >= home.alarm.strain.restsUntilUs() && (ranges.isEmpty() || mayAddSource(nowUs))) {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);

@@ -33,6 +33,7 @@ final class Strain {
     private long lateSinceUs;
 
     private int rests;
+    private boolean forgiven;
     private long restsUntilUs = Times.LONG_AGO;
 
     Strain(RandomGenerator random) {
@@ -78,7 +79,19 @@ final class Strain {
         }
     }
 
+    /**
+     * A box has what the home is waiting for. Tries made while none had it, as behind a partition, said nothing about the
+     * processor, so the rests start over. That happens once until it is served, or a full host would never rest.
+     */
+    void onBoxAtHand() {
+        if (!forgiven) {
+            onServed();
+            forgiven = true;
+        }
+    }
+
     void onServed() {
+        forgiven = false;
         rests = 0;
         restsUntilUs = Times.LONG_AGO;
     }
