@@ -28,3 +28,9 @@ downgraded 6,414 for 3,586. A grant that its holder has reviewed now goes first,
 
 **What it still costs.** In such worlds with one or two shards a region, schedulers handle 5 to 20% more datagrams. One whose shards were at their limit downgrades 11,544 for 7,583.
 A `Withdraw` that is lost leaves its grant standing, which its holder cannot arrange.
+
+## Twelve grants
+
+An honest home uses at most 12 slots at once, but needs more grants than that: 7 to 10 for this run, as many for the next, and 12 for a channel. Boxes do not know of each other, so only fewer grants can bound a liar.
+With 12 in place of 30, 50 warm random schedules refused 4,312 for 4,273 and downgraded 13,275 for 12,499. From 40 s after the last fault they downgraded 38 for 8, and seed 920035 recovered late. So it was undone,
+and `LiarsTest` still has its test that is expected to fail.

@@ -13,7 +13,7 @@ The figures are in [the results](../docs/results.md#drills). This is what went w
 67% were refused in the first 10 s against 9%, and the last of that fell inside the measured time. I did not find out why. Server machines reached 100%, and tunnels that are first used together are slow.
 
 **A cut-off region must refuse its live viewers,** since no segment reaches it. On-demand viewers mostly played on from their buffers and pools. Of the 997 machines' 2,613 refusals, 2,067 were in that region
-and 272 in the one that lost its boxes. On 108 machines the region's refusals fell from 600 a second to 10 within 8 s of the repair, and then tailed off for a minute. That tail is untraced.
+and 272 in the one that lost its boxes. On 108 machines the region's refusals fell from 600 a second to 10 within 8 s of the repair, and then tailed off for a minute. [One cause of that tail](bugs/refusals_outlast_partition.md) was found later.
 
 **homes-calm downgrades 144 where the simulator has 9.** About a quarter is the warm-up's last ten seconds. The rest are scattered over viewers and time, on machines whose timers were 10 to 116 ms late at p99.
 The simulator has no such lateness, and `Strain` answers it by design, so the simulator is probably the one that is wrong about these machines. No single case was traced.
@@ -22,7 +22,7 @@ The simulator has no such lateness, and `Strain` answers it by design, so the si
 Groups for a real network have to be sized on it.
 
 **homes-region misses by far, and is not traced.** At db2ae04 it refused nothing through the switch-off and the live crowd. Ten seconds after half the boxes left, it began to refuse 1% of requests, and did not stop when they came back:
-2.4% at the worst, 85% of them for lack of capacity. Shards of that build lost a channel's crowd beyond 262,144 runs, and their work grew with the region. Both are mended, and either may be the cause. The run has not been repeated.
+2.4% at the worst, 85% of them for lack of capacity. Shards of that build lost a channel's crowd beyond 262,144 runs, and their work grew with the region. Both are mended, and either may be the cause. The run has not been repeated, but [smaller ones refuse nothing](bugs/region_keeps_refusing.md).
 Its heap of 56 GB was too small: the last seconds were mostly collections, so it was stopped at 243 s and its counters read from the running process.
 
 **Mistakes.** A record gathered before its drill had ended reported every promise broken, for missing evidence. Once, copying the program took so long that the start time had passed.
