@@ -43,6 +43,7 @@ final class Allowance implements Budget {
     /** A small monthly limit is not all given up to the notice. */
     private static final int MOST_RESERVED_PARTS = 10;
 
+    private static final long STUCK_AFTER_MS = 10_000;
     private static final int STEP_S = 20;
     private static final int LEAST_STEPS_A_MONTH = 100;
     private static final int LEAST_STEP_BYTES = 1 << 20;
@@ -63,6 +64,7 @@ final class Allowance implements Budget {
     private long savedBytes;
 
     private boolean isSaving;
+    private long savingSinceMs;
     private @Nullable String trouble;
 
     /**
@@ -112,7 +114,8 @@ final class Allowance implements Budget {
 
     /** Why the monthly limit cannot be kept except by uploading nothing, if that is so. */
     synchronized @Nullable String trouble() {
-        return isLimited ? trouble : null;
+        boolean isStuck = isSaving && clock.millis() - savingSinceMs > STUCK_AFTER_MS;
+        return !isLimited ? null : isStuck ? "a write of " + file + " hangs" : trouble;
     }
 
     synchronized @Nullable Pause pause() {
@@ -192,6 +195,7 @@ final class Allowance implements Budget {
     private void saveSoon(long aheadBytes) {
         if (!isSaving) {
             isSaving = true;
+            savingSinceMs = clock.millis();
             saver.execute(() -> save(aheadBytes));
         }
     }

@@ -209,6 +209,23 @@ class AllowanceTest {
     }
 
     @Test
+    void aCountWhoseWriteHangsTakesTheSlotsOffOfferUntilItReturns() {
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2027-01-15T12:00:00Z"));
+        InstantSource calendar = now::get;
+        AtomicReference<Runnable> write = new AtomicReference<>();
+        Allowance allowance =
+                new Allowance(LARGE, calendar.withZone(ZoneOffset.UTC), () -> null, file(), false, write::set);
+        assertThat(take(allowance, 100)).isZero();
+        assertThat(allowance.pause()).isNull();
+
+        now.set(now.get().plusSeconds(11));
+        assertThat(allowance.pause()).isEqualTo(Allowance.Pause.UNCOUNTED);
+
+        write.get().run();
+        assertThat(allowance.pause()).isNull();
+    }
+
+    @Test
     void anyFlippedBitIsRepaired() throws IOException {
         run("2027-01", 600);
         byte[] whole = Files.readAllBytes(file());

@@ -6,6 +6,7 @@ import hearthcast.common.io.DurableFiles;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,11 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     /** Also bounds the changes that wait in memory: past it they are dropped in favour of a rewrite. */
     private static final int MAX_OBSOLETE_CHANGES = 4_096;
 
+    private static final long STUCK_AFTER_US = 10_000_000;
+    private static final long IDLE = Long.MAX_VALUE;
+
     private final Path file;
+    private final LongSupplier clockUs;
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("receipts").daemon().factory());
 
@@ -47,8 +53,10 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     private boolean mayLackReceipts;
     private volatile List<Credentials> formerIds = List.of();
     private volatile boolean failing;
+    private volatile long writingSinceUs = IDLE;
 
-    private FileReceiptStore(Path file, ReceiptJournal.Contents contents) {
+    private FileReceiptStore(Path file, ReceiptJournal.Contents contents, LongSupplier clockUs) {
+        this.clockUs = clockUs;
         this.file = file;
         this.held = contents.held();
         this.highestTerm = contents.highestTerm();
@@ -56,12 +64,16 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     }
 
     public static FileReceiptStore open(Path file) {
+        return open(file, Loop::nowUs);
+    }
+
+    static FileReceiptStore open(Path file, LongSupplier clockUs) {
         ReceiptJournal.Contents contents =
                 ReceiptJournal.replay(SmallFile.read(file).orElse(new byte[0]), file);
         if (contents.damaged() > 0) {
             LOG.warn("{} has {} damaged records; each may have been an unsent receipt", file, contents.damaged());
         }
-        FileReceiptStore store = new FileReceiptStore(file, contents);
+        FileReceiptStore store = new FileReceiptStore(file, contents, clockUs);
         SmallFile.keptAside(file).forEach(store::recover);
         return store;
     }
@@ -104,9 +116,9 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         formerIds = List.copyOf(ids);
     }
 
-    /** Whether the latest write failed, so that a restart would lose receipts. */
+    /** Whether the latest write failed or hangs, so that a restart would lose receipts. */
     public boolean isFailing() {
-        return failing;
+        return failing || writingSinceUs < clockUs.getAsLong() - STUCK_AFTER_US;
     }
 
     /** Writes again if the latest write failed. Does not wait. */
@@ -181,6 +193,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
             needsRewrite = false;
             flushQueued = false;
         }
+        writingSinceUs = clockUs.getAsLong();
         try {
             if (rewrite) {
                 DurableFiles.write(file, bytes);
@@ -198,6 +211,8 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
                 failing = true;
                 needsRewrite = true;
             }
+        } finally {
+            writingSinceUs = IDLE;
         }
     }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.protocol.auth.Receipt;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +112,35 @@ class FileReceiptStoreTest {
             }
             assertThat(ReceiptJournal.replay(Files.readAllBytes(file), file).held())
                     .containsExactly(receipt(0));
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aWriteThatHangsCountsAsFailingUntilItReturns() throws Exception {
+        Path file = dir.resolve("receipts");
+        AtomicLong nowUs = new AtomicLong();
+        try (FileReceiptStore store = FileReceiptStore.open(file, nowUs::get)) {
+            store.add(receipt(0));
+            while (!Files.deleteIfExists(file)) {
+                Thread.sleep(1);
+            }
+            // Whoever writes to a named pipe waits for a reader.
+            assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                    .isZero();
+            store.add(receipt(1));
+            boolean wasFailing = false;
+            for (int tries = 0; tries < 20_000 && !wasFailing; tries++) {
+                nowUs.addAndGet(1_000_000);
+                Thread.sleep(1);
+                wasFailing = store.isFailing();
+            }
+            try (RandomAccessFile _ = new RandomAccessFile(file.toFile(), "rw")) {
+                store.close();
+            }
+
+            assertThat(wasFailing).isTrue();
+            assertThat(store.isFailing()).isFalse();
         }
     }
 
