@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each track, saved as the library's example saves one, decodes to its own picture. */
@@ -25,6 +26,30 @@ class InitializationTest {
 
     @TempDir
     Path scratch;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a.m3u8 |                                         | ''
+            a.m3u8 | #EXT-X-MAP:URI="a.mp4",BYTERANGE="2@1"  | 12
+            a.mpd  |                                         | ''
+            a.mpd  | <Initialization range="1-2"/>           | 12
+            """)
+    void whatAManifestLeavesOutOfItsFileIsNoInitialization(String name, String map, String expected) throws Exception {
+        Files.writeString(folder.resolve("a.mp4"), "0123456789");
+        String text =
+                name.endsWith("m3u8") ? "#EXTM3U\n%s\n#EXTINF:4,\n#EXT-X-BYTERANGE:4@6\na.mp4\n#EXT-X-ENDLIST\n" : """
+                <MPD mediaPresentationDuration="PT4S"><Period><AdaptationSet><Representation id="v" bandwidth="8">
+                <BaseURL>a.mp4</BaseURL><SegmentList duration="4">%s<SegmentURL mediaRange="6-9"/></SegmentList>
+                </Representation></AdaptationSet></Period></MPD>""";
+        Files.writeString(folder.resolve(name), text.formatted(map == null ? "" : map));
+        try (MemoryCluster cluster = new MemoryCluster()) {
+            Title title = cluster.publish(folder.resolve(name), "clip");
+
+            assertThat(Initialization.of(title, TrackLayout.FIRST_MEDIA_TRACK, cluster.stored::get))
+                    .asString()
+                    .isEqualTo(expected);
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(

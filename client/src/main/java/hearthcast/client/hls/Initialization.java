@@ -20,12 +20,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the bytes that a player needs before a track's first segment, as the title's manifests name them. */
 public final class Initialization {
+    private static final Pattern RANGE = Pattern.compile(" *([0-9]{1,18})-([0-9]{1,18}) *");
     private static final Pattern VARIABLE = Pattern.compile("\\$(\\w*)(?:%0([0-9]{1,2})d)?\\$");
 
     /** How the application gets a segment, with whatever patience it has. */
     @FunctionalInterface
     public interface Fetch {
         byte[] segment(long key) throws Exception;
+    }
+
+    /** A stretch of a file. One without an end stops where the file's media begins. */
+    private record Place(String file, long from, long to) {
+        static final Place NONE = new Place("", 0, 0);
+
+        static Place startOf(String file) {
+            return new Place(file, 0, Long.MAX_VALUE);
+        }
     }
 
     private Initialization() {}
@@ -36,49 +46,87 @@ public final class Initialization {
         if (track >= TrackLayout.FIRST_MEDIA_TRACK) {
             TitleIndex index =
                     TitleIndex.fromBytes(fetch.segment(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, 0)));
-            for (Piece piece : pieces(index, track)) {
-                byte[] inline = piece.inline();
-                out.write(inline != null ? inline : fetch.segment(piece.key(title.id())));
+            Place place = place(index, track);
+            for (Piece piece : index.files().getOrDefault(place.file, List.of())) {
+                if (piece.offset() >= place.to
+                        || (place.to == Long.MAX_VALUE && piece.track() != TrackLayout.ASSET_TRACK)) {
+                    break;
+                }
+                long from = Math.max(place.from, piece.offset());
+                if (from < piece.end()) {
+                    byte[] inline = piece.inline();
+                    out.write(
+                            inline != null ? inline : fetch.segment(piece.key(title.id())),
+                            (int) (from - piece.offset()),
+                            (int) (Math.min(place.to, piece.end()) - from));
+                }
             }
         }
         return out.toByteArray();
     }
 
-    private static List<Piece> pieces(TitleIndex index, int track) throws IOException {
-        String first = index.files().entrySet().stream()
-                .filter(file -> file.getValue().stream().anyMatch(one -> one.track() == track && one.sequence() == 0))
-                .map(Map.Entry::getKey)
+    private static Place place(TitleIndex index, int track) throws IOException {
+        Place first = index.files().entrySet().stream()
+                .flatMap(file -> file.getValue().stream()
+                        .filter(one -> one.track() == track && one.sequence() == 0)
+                        .map(one -> new Place(file.getKey(), one.offset(), one.end())))
                 .findAny()
-                .orElse("");
-        String named = null;
+                .orElse(Place.NONE);
         for (var manifest : index.playlists().entrySet()) {
-            if (named == null) {
-                named = TitleIndex.isMpd(manifest.getValue())
-                        ? inMpd(manifest.getKey(), manifest.getValue(), first)
-                        : inPlaylist(manifest.getKey(), manifest.getValue(), first);
+            Place named = TitleIndex.isMpd(manifest.getValue())
+                    ? inMpd(manifest.getKey(), manifest.getValue(), first.file)
+                    : inPlaylist(manifest.getKey(), manifest.getValue(), first);
+            if (named != null) {
+                return named;
             }
         }
         // A rendition that is one file has them at its start.
-        return index.files().getOrDefault(named == null ? first : named, List.of()).stream()
-                .takeWhile(piece -> piece.track() == TrackLayout.ASSET_TRACK)
-                .toList();
+        return Place.startOf(first.file);
     }
 
-    private static @Nullable String inPlaylist(String path, String text, String segment) {
-        String map = null;
+    private static @Nullable Place inPlaylist(String path, String text, Place segment) {
+        Place map = Place.NONE;
+        Place range = Place.NONE;
+        boolean isRanged = false;
         for (PlaylistLine line : PlaylistLine.split(text)) {
             String uri = line.uri();
             if (uri != null && line.tag().equals("EXT-X-MAP")) {
-                map = resolve(path, uri);
-            } else if (uri != null && line.isUri() && resolve(path, uri).equals(segment)) {
-                return map;
+                String bytes = line.attribute("BYTERANGE");
+                map = bytes == null ? Place.startOf(resolve(path, uri)) : byteRange(resolve(path, uri), bytes, 0);
+            } else if (line.tag().equals("EXT-X-BYTERANGE")) {
+                range = byteRange("", line.value(), range.to);
+                isRanged = true;
+            } else if (uri != null && line.isUri()) {
+                if (resolve(path, uri).equals(segment.file) && (!isRanged || range.from == segment.from)) {
+                    return map;
+                }
+                isRanged = false;
             }
         }
         return null;
     }
 
+    /** Reads {@code LENGTH[@OFFSET]}. */
+    private static Place byteRange(String file, String text, long usualOffset) {
+        String[] numbers = text.split("@", -1);
+        long from = numbers.length > 1 ? Long.parseLong(numbers[1].strip()) : usualOffset;
+        return new Place(file, from, from + Long.parseLong(numbers[0].strip()));
+    }
+
+    /** A representation that is one indexed file keeps its index too. */
+    private static Place inRepresentation(Map<String, String> one) {
+        String file = locate(one, one.containsKey("sourceURL") ? "sourceURL" : "initialization", false);
+        boolean isListed = one.containsKey("mediaRange");
+        Matcher range = RANGE.matcher(one.getOrDefault("range", ""));
+        if (range.matches() && (isListed || one.containsKey("sourceURL"))) {
+            return new Place(file, Long.parseLong(range.group(1)), Long.parseLong(range.group(2)) + 1);
+        }
+        boolean isNamed = one.containsKey("sourceURL") || one.containsKey("initialization") || one.containsKey("range");
+        return isListed && !isNamed ? Place.NONE : Place.startOf(file);
+    }
+
     /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
-    private static @Nullable String inMpd(String path, String text, String segment) throws IOException {
+    private static @Nullable Place inMpd(String path, String text, String segment) throws IOException {
         XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
         parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         // The JDK counts each &amp; against these.
@@ -94,7 +142,7 @@ public final class Initialization {
                 if (xml.isEndElement() && isLevel) {
                     Map<String, String> one = levels.pop();
                     if (name.equals("Representation") && segment.matches(locate(one, "media", true))) {
-                        return locate(one, one.containsKey("sourceURL") ? "sourceURL" : "initialization", false);
+                        return inRepresentation(one);
                     }
                 } else if (xml.isStartElement() && name.equals("BaseURL")) {
                     levels.getFirst().merge("base", xml.getElementText().strip(), Initialization::resolve);
