@@ -98,6 +98,12 @@ final class OpenTitle {
         return known == null ? 0 : known.heapBytes();
     }
 
+    /** As far as this home has seen. */
+    boolean hasEnded() {
+        Contents known = index;
+        return isLive && known != null && known.index().hasEnded();
+    }
+
     /** The index that is at hand, unless it may be badly out of date. */
     @Nullable
     Contents knownIndex() {

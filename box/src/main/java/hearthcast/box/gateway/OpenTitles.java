@@ -12,10 +12,12 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Refusal;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
@@ -77,16 +79,16 @@ final class OpenTitles {
         Document document = contents.document(target.path());
         List<Piece> pieces = contents.index().files().get(target.file());
         if (document != null) {
-            Numbering.Shown shown = title.live()
-                            && !document.listsPlaylists()
-                            && target.edition().isEmpty()
+            boolean follows = target.edition().isEmpty() && (target.since().isEmpty() || !isLeftBehind(title));
+            Numbering.Shown shown = title.live() && !document.listsPlaylists() && follows
                     ? numbered(opened.numbering(), contents, request)
                     : new Numbering.Shown(document, title.id());
             // A live stream that is published anew goes on in the new edition, which its players have to follow.
-            String edition = title.live() && document.listsPlaylists()
-                    ? ""
-                    : TrackLayout.EDITION_PARAMETER + "=" + shown.edition();
-            String between = edition.isEmpty() || target.token().isEmpty() ? "" : "&";
+            boolean isOnAir = title.live()
+                    && document.listsPlaylists()
+                    && !contents.index().hasEnded();
+            String edition = (isOnAir ? Target.SINCE : TrackLayout.EDITION_PARAMETER) + "=" + shown.edition();
+            String between = target.token().isEmpty() ? "" : "&";
             return new Found.Text(shown.document(), target.token() + between + edition);
         }
         if (pieces != null) {
@@ -157,7 +159,10 @@ final class OpenTitles {
     @Nullable
     Title title(Target target, Patience patience) throws Unavailable {
         if (target.edition().isEmpty()) {
-            return target.title().isEmpty() ? null : named(target.title(), patience);
+            Title newest = target.title().isEmpty() ? null : named(target.title(), patience);
+            return newest != null && ID.matcher(target.since()).matches()
+                    ? followed(Integer.parseInt(target.since()), newest)
+                    : newest;
         }
         if (!ID.matcher(target.edition()).matches()) {
             return null;
@@ -171,6 +176,22 @@ final class OpenTitles {
         }
         Title title = fetcher.catalog().title(id);
         return title != null && title.name().equals(target.title()) ? title : null;
+    }
+
+    /** A live player follows its channel from edition to edition, but not past an end. */
+    private synchronized Title followed(int since, Title newest) {
+        return open.entrySet().stream()
+                .filter(one -> one.getKey() >= since && one.getKey() < newest.id())
+                .filter(one -> one.getValue().name().equals(newest.name())
+                        && one.getValue().hasEnded())
+                .flatMap(one -> Stream.ofNullable(fetcher.catalog().title(one.getKey())))
+                .min(Comparator.comparingInt(Title::id))
+                .orElse(newest);
+    }
+
+    private boolean isLeftBehind(Title title) {
+        Title newest = fetcher.findTitle(title.name());
+        return newest != null && newest.id() != title.id();
     }
 
     /** A poll gives up on a silent scheduler later than one look-up does, and then tries the next. */

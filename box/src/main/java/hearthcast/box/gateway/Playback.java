@@ -115,7 +115,10 @@ final class Playback {
                 .exceptionally(_ -> top)
                 .completeOnTimeout(top, OUTLOOK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
-        if (track != top) {
+        Title title = fetcher.catalog().title(id);
+        if (track != top && title != null && title.live()) {
+            segments.onFewRelays();
+        } else if (track != top) {
             segments.onShortage();
         }
         return track;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,9 @@ final class Segments {
             Duration deadline = isShortage() ? LONG_ATTEMPT : Collections.min(List.of(left, attempt));
             CompletableFuture<Fetched> begun = room.keepFor(start(segment, deadline, startup));
             requested.run();
+            if (deadline.equals(LONG_ATTEMPT)) {
+                watch(begun, attempt);
+            }
             if (!patience.outlasts(begun)) {
                 RefusedException last = lastRefusal;
                 throw isShortage()
@@ -123,19 +127,40 @@ final class Segments {
         return System.nanoTime() - shortUntilNs < 0;
     }
 
-    /** A shortage, or any other refusal that a storm brings, as when schedulers shed asks. */
+    /** A shortage that is more than a lack of relays, or any other refusal that a storm brings, as when schedulers shed asks. */
     boolean isOverloaded() {
-        return isShortage() || System.nanoTime() - overloadedUntilNs < 0;
+        return System.nanoTime() - overloadedUntilNs < 0;
     }
 
     void onRefused(Unavailable cause) {
         if (cause.mayBeOverload()) {
-            overloadedUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
+            onOverload();
         }
     }
 
     void onShortage() {
+        onFewRelays();
+        onOverload();
+    }
+
+    /** A live viewer is advised down even on an idle cluster, until relays have its rung. That is no sign of a storm. */
+    void onFewRelays() {
         shortUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
+    }
+
+    private void onOverload() {
+        overloadedUntilNs = System.nanoTime() + SHORTAGE_LASTS.toNanos();
+    }
+
+    /** A long attempt is refused too late to warn a player off the fallback. */
+    private void watch(CompletableFuture<Fetched> begun, Duration usual) {
+        var _ = begun.handle((_, _) -> false)
+                .completeOnTimeout(true, usual.toNanos(), TimeUnit.NANOSECONDS)
+                .thenAccept(isLate -> {
+                    if (isLate) {
+                        onOverload();
+                    }
+                });
     }
 
     /** The result, or the {@link RefusedException} or {@link CutOffException} itself. */

@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path under the title, decoded
  * @param edition the title's id as the URL gives it, or empty for the newest
+ * @param since the edition in which a live player tuned in, or empty
  * @param version which of a live name's contents is meant, or empty
  * @param token the viewer's own part of the query, safe to write into a playlist
  * @param waited how long the player has waited for this in earlier requests
  */
-record Target(String title, String path, String edition, String version, String token, Duration waited) {
+record Target(String title, String path, String edition, String since, String version, String token, Duration waited) {
+    static final String SINCE = "hearthcast-since";
+
     private static final String WAITED = "hearthcast-waited-ms=";
     private static final Pattern WAITED_PAIR = Pattern.compile(WAITED + "[0-9]{1,9}");
 
@@ -31,6 +34,7 @@ record Target(String title, String path, String edition, String version, String 
         String rawPath = Uris.path(uri);
         String[] steps = Uris.decode(rawPath).split("/+", 3);
         String edition = "";
+        String since = "";
         String version = "";
         Duration waited = Duration.ZERO;
         StringJoiner token = new StringJoiner("&");
@@ -40,6 +44,8 @@ record Target(String title, String path, String edition, String version, String 
                 edition = pair.substring(TrackLayout.EDITION_PARAMETER.length() + 1);
             } else if (pair.startsWith(TrackLayout.VERSION_PARAMETER + "=")) {
                 version = pair.substring(TrackLayout.VERSION_PARAMETER.length() + 1);
+            } else if (pair.startsWith(SINCE + "=")) {
+                since = pair.substring(SINCE.length() + 1);
             } else if (WAITED_PAIR.matcher(pair).matches()) {
                 waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
             } else if (!pair.isEmpty() && !pair.startsWith("_HLS_")) {
@@ -50,6 +56,7 @@ record Target(String title, String path, String edition, String version, String 
                 steps.length > 1 ? steps[1] : "",
                 steps.length > 2 ? steps[2].replaceAll("/+", "/") : "",
                 edition,
+                since,
                 version,
                 token.toString(),
                 waited);
@@ -66,6 +73,7 @@ record Target(String title, String path, String edition, String version, String 
         return Stream.of(
                         token,
                         pair(TrackLayout.EDITION_PARAMETER, edition),
+                        pair(SINCE, since),
                         pair(TrackLayout.VERSION_PARAMETER, version))
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining("&"));

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SegmentsTest implements SegmentFetcher {
     private static final long REFUSED = 1;
@@ -38,6 +39,21 @@ class SegmentsTest implements SegmentFetcher {
         long startNs = System.nanoTime();
         assertThat(fetch(AT_HAND, Patience.LONGEST_SILENCE).segment()).isEqualTo(AT_HAND);
         assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    @Timeout(60)
+    void aLackOfRelaysIsAnOverloadOnlyOnceAFetchIsLate() throws Exception {
+        segments.onFewRelays();
+        assertThat(segments.isOverloaded()).isFalse();
+
+        Patience patience = new Patience();
+        assertThatThrownBy(() -> segments.fetch(
+                        STUCK, Duration.ofMillis(1), patience, false, room, Thread.currentThread()::interrupt))
+                .isInstanceOf(InterruptedException.class);
+        while (!segments.isOverloaded()) {
+            Thread.sleep(1);
+        }
     }
 
     @Test

@@ -1,0 +1,81 @@
+package hearthcast.box.playback;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.hls.FallbackUrl;
+import hearthcast.server.publish.LiveChannel;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where the URLs that a live player has lead it later on. */
+class ChannelPlayerTest extends ChannelStage {
+    private static final String STEERING = "tv/hearthcast-steering.json";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPlayerOfAnEndedChannelChangesRungWithinItsEdition(boolean tunesInBeforeTheEnd) throws Exception {
+        goOnAir();
+        String early = tunesInBeforeTheEnd ? lastUri("top.m3u8") : null;
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        while (!cluster.text("tv/900.m3u8").contains("ENDLIST")) {
+            Thread.sleep(10);
+        }
+        String rung = early != null ? early : lastUri("top.m3u8");
+
+        encoder.restart("b", 60);
+        encoder.segment(2, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        cluster.publish(encoder.folder.resolve("top.m3u8"), "tv");
+
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("a 300 2");
+        assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("b 300 2");
+    }
+
+    @Test
+    void aPlayerOfARunningChannelFollowsItIntoANewEdition() throws Exception {
+        running.remove(goOnAir());
+        String rung = lastUri("top.m3u8");
+
+        encoder = new ScriptedEncoder(folder.resolve("b"), "b");
+        encoder.ladder(HIGH, LOW);
+        encoder.segment(0, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        cluster.publish(encoder.folder.resolve("top.m3u8"), "tv");
+
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("b 300 0");
+    }
+
+    @Test
+    void aLiveViewerThatIsOnlyAdvisedDownKeepsTheFallback() throws Exception {
+        goOnAir();
+        cluster.fallbacks.put(cluster.titles.get("tv").id(), FallbackUrl.parse("https://cdn.example/tv/top.m3u8"));
+        cluster.rungsDown = 1;
+        assertThat(cluster.text("tv/300-2.m4s")).isEqualTo("a 300 2");
+        assertThat(cluster.text(STEERING)).contains("fallback");
+
+        cluster.refuses = _ -> true;
+        cluster.retryAfterMs = 60_000;
+        assertThat(cluster.get("tv/300-1.m4s").statusCode()).isEqualTo(503);
+        assertThat(cluster.text(STEERING)).doesNotContain("fallback");
+    }
+
+    private LiveChannel goOnAir() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        LiveChannel channel = start(encoder, "top.m3u8", false);
+        for (int segment = 1; segment < 3; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        return channel;
+    }
+
+    private String lastUri(String playlist) throws Exception {
+        return new String(cluster.get("tv/" + playlist).body(), UTF_8)
+                .lines()
+                .filter(line -> !line.startsWith("#"))
+                .toList()
+                .getLast();
+    }
+}

@@ -1,0 +1,14 @@
+# Players of a live ladder on an idle cluster did not outlive their box
+
+**Found by** a model tester of clients and publishing. One of players had suspected it.
+
+**How it showed.** With the cap nearly unused, the steering manifest never listed the fallback, and hls.js and Shaka stopped when their box was killed.
+
+**Cause.** A live viewer is advised down until two relays have the upper rung, and the gateway took any such advice for a storm.
+
+**Fix.** Live advice still brings the gateway's measures for a shortage, but only a refusal, or a fetch that outlasts a usual attempt, withdraws the fallback. Such a fetch is noticed while it still runs,
+since in a shortage its refusal would come after the player had left.
+
+**Tests.** `ChannelPlayerTest.aLiveViewerThatIsOnlyAdvisedDownKeepsTheFallback`, seen to fail first, and `SegmentsTest.aLackOfRelaysIsAnOverloadOnlyOnceAFetchIsLate`.
+
+**Cost.** In a live storm the fallback is withdrawn after one late attempt, about 4 s, and no longer at the first advice.
