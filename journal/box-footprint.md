@@ -62,3 +62,9 @@ Tried and dropped:
 
 The price is pauses: 27 ms at the median about every 2 s, where there was one every 11 s, and up to 340 ms while other work
 filled the same cores. About 3.5 MB of the heap is still the indexes and signatures of jars, most of which a box never uses.
+
+## Still over, when reading ahead in a film
+
+`tools/homes/run uplink-on-demand` peaks at 142 MB, and at 145 on a busy machine, where a live stream takes 128. The difference is about the 32 s that the gateway reads ahead, 16 MB at 4 Mbps.
+Free ratios of 5 and 10% and a first heap of 16 MiB gave 140.5 MB, for 0.14 cores in place of 0.12, in one run each, and were not kept. So the excess is mostly not garbage.
+Reading less ahead would stall players in a shortage, and holding it on disk would wear the flash with every film. It stays open.
