@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The part of the directory that only servers get.
@@ -60,11 +62,53 @@ public record ServerSettings(
                 .toList();
     }
 
-    /** Those that are granted nothing yet, since their former addresses could still start on their shares. */
-    public List<Server> movingOrigins() {
+    /** Those that are granted nothing yet, since their former addresses, or other origins, could still be using their shares. */
+    public List<Server> originsWithoutShare() {
         return spec.origins().stream()
-                .filter(origin -> cap.shares().get(origin.index()).moving())
+                .filter(origin -> {
+                    CapSplit.Share share = cap.shares().get(origin.index());
+                    return share.moving()
+                            || (share.granted() == 0
+                                    && cap.bytesPerS() >= cap.shares().size());
+                })
                 .toList();
+    }
+
+    /** What those wait for. */
+    public String shareAwaits() {
+        String holders = spec.origins().stream()
+                .filter(origin -> {
+                    CapSplit.Share share = cap.shares().get(origin.index());
+                    return share.held() > share.granted() && !share.moving();
+                })
+                .map(Server::name)
+                .collect(Collectors.joining(" and "));
+        return "most schedulers and ledger replicas are running and know of the "
+                + (holders.isEmpty()
+                        ? "move"
+                        : "change, and it is confirmed by " + holders
+                                + "; if that is gone for good, move it to a new host with `apply --stopped`");
+    }
+
+    /**
+     * A bit for each drained shard among the region's first 64, once both of a shelf's may be drained. Homes look further only
+     * while one of the two is away. With one scheduler drained the other has the shelf, and boxes lend until they have moved.
+     */
+    public long placesToPassOver(String regionName) {
+        long places = 0;
+        for (RegionSpec region : spec.regions()) {
+            List<Server> all = region.schedulers();
+            if (region.name().equals(regionName)
+                    && all.stream()
+                                    .filter(each -> drained.contains(each.name()))
+                                    .count()
+                            > 1) {
+                for (int place = 0; place < Math.min(Long.SIZE, all.size() * region.shardsPerScheduler()); place++) {
+                    places |= drained.contains(all.get(place % all.size()).name()) ? 1L << place : 0;
+                }
+            }
+        }
+        return places;
     }
 
     /** The restores that the other settings have not been through. */
@@ -81,6 +125,10 @@ public record ServerSettings(
 
     public ServerSettings withGaps(List<Gap> all) {
         return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all);
+    }
+
+    public ServerSettings withDrained(Set<String> names) {
+        return new ServerSettings(spec, peerUpload, names, cap, keys, lookups, rotations, leftOutPpm, gaps);
     }
 
     public ServerSettings withRotations(List<Rotation> all) {

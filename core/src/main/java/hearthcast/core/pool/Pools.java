@@ -44,6 +44,7 @@ public final class Pools {
     private long asksPaidUs = Times.LONG_AGO;
     private long silentUs = Times.LONG_AGO;
     private long doubtedUs = Times.LONG_AGO;
+    private long heardUs = Times.LONG_AGO;
     private long thinUs = Times.LONG_AGO;
     private long youngUs = Times.LONG_AGO;
     private double plenty = PLENTIFUL;
@@ -51,6 +52,7 @@ public final class Pools {
     /** Whether it was, before the latest thin lists. Those then count as an outage, and not as the fleet's usual state. */
     private boolean wasPlentiful;
 
+    private boolean wasLatestEnough;
     private boolean blind;
 
     /** @param ownShard for copies, the shard that the box has joined, or 0; null for a player */
@@ -101,6 +103,7 @@ public final class Pools {
         for (Pool pool : pools) {
             Link box = pool.find(head.box(), head.term(), head.grant());
             if (box != null && box.isSealed(inbound)) {
+                onHeard();
                 if (isPunch) {
                     box.onPunch(head, from);
                 } else {
@@ -118,7 +121,7 @@ public final class Pools {
     public boolean isPlentiful() {
         // A home that started during an outage has seen nothing better, but it has seen its boxes go.
         boolean wasOutage = wasPlentiful || (thinUs != Times.LONG_AGO && Math.abs(doubtedUs - thinUs) < SHAKEN_US);
-        boolean isOver = wasOutage && nowUs() - thinUs > SHAKEN_US;
+        boolean isOver = (wasOutage || wasLatestEnough) && nowUs() - thinUs > SHAKEN_US;
         return (plenty > PLENTIFUL || isOver) && nowUs() - doubtedUs > SHAKEN_US;
     }
 
@@ -189,6 +192,7 @@ public final class Pools {
             wasPlentiful = plenty > PLENTIFUL;
             plenty = Math.max(plenty, PLENTIFUL);
         }
+        wasLatestEnough = enough;
         plenty = enough ? (1 + plenty) / 2 : plenty / 4;
         thinUs = enough ? thinUs : nowUs();
     }
@@ -205,6 +209,18 @@ public final class Pools {
             pools.forEach(each -> each.doubtAll(!hadBegun));
         }
         silentUs = now;
+    }
+
+    /** Something has come from a box, a shard or an origin. */
+    void onHeard() {
+        heardUs = nowUs();
+    }
+
+    /** Boxes and shards seldom fail together. If nothing at all has come since all boxes were doubted, the way is blocked. */
+    void onAskOverdue() {
+        if (doubtedUs > heardUs) {
+            jam.onBlocked(nowUs() - doubtedUs, nowUs());
+        }
     }
 
     /** Boxes would notice a restarted shard only at their next beat, unless their viewers told them. */

@@ -13,6 +13,7 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Played;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
@@ -165,9 +166,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         Listing now = current();
         return now != null
                         && listedAs(now)
-                                .filter(now.settings().movingOrigins()::contains)
+                                .filter(now.settings().originsWithoutShare()::contains)
                                 .isPresent()
-                ? "it has no share of the cap until most schedulers and ledger replicas know of its move"
+                ? "it has no share of the cap until " + now.settings().shareAwaits()
                 : null;
     }
 
@@ -183,6 +184,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 .map(Server::name)
                 .map(now.settings().drained()::contains)
                 .orElse(true);
+    }
+
+    /** See {@link ServerSettings#placesToPassOver}. */
+    public long placesToPassOver() {
+        return listing().settings().placesToPassOver(me.region());
     }
 
     /** Where this scheduler's own shard number {@code local} stands in its region's ring, or -1. */
@@ -391,6 +397,8 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 && listedAs(now)
                         .filter(listed -> now.settings().spec().ports(listed).equals(configured.ports(me))
                                 && listed.region().equals(me.region())
+                                && now.settings().spec().regionNames().indexOf(me.region())
+                                        == configured.regionNames().indexOf(me.region())
                                 && listed.hosts().equals(me.hosts())
                                 && listed.bind().equals(me.bind()))
                         .isEmpty();

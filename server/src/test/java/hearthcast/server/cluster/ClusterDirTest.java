@@ -11,8 +11,10 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Ed25519;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.KeyFolder;
+import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
 import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,12 +123,36 @@ class ClusterDirTest {
     }
 
     @Test
+    void aSecondInitIsRefusedWhileTheFirstIsAtWork() {
+        ClusterDir made = ClusterDir.create(
+                temp,
+                ClusterFile.write(spec),
+                _ -> KeyFolder.randomSecret(),
+                (_, _) -> assertThatThrownBy(() -> NewCluster.init(temp, spec)).hasMessageContaining("in use"));
+
+        assertThat(made.adminHashes().match(made.adminToken())).isTrue();
+    }
+
+    @Test
     void anInitThatWasCutShortInItsLastStepIsFinished() throws IOException {
         String token = NewCluster.init(temp.resolve(".init"), spec).adminToken();
         Files.move(temp.resolve(".init/keys"), temp.resolve("keys"));
 
         assertThat(NewCluster.init(temp, spec).adminToken()).isEqualTo(token);
         assertThat(temp.toFile().list()).containsExactlyInAnyOrder("cluster.toml", "data", "join.json", "keys");
+    }
+
+    @Test
+    void theRecoverLineCanBePastedWhateverTheFolderIsCalled() throws Exception {
+        ClusterDir cluster = NewCluster.init(temp.resolve("Ann's $5 cluster"), spec);
+        Server me = spec.controls().getFirst();
+        String line =
+                Replicas.config(cluster, me, cluster.dataDir(me), List.of(), 1).recoverCommand();
+
+        Process shell = new ProcessBuilder("sh", "-c", "printf '%s\\n' " + line).start();
+
+        assertThat(shell.inputReader().lines())
+                .contains(cluster.path().toString(), cluster.dataDir(me).toString());
     }
 
     @Test

@@ -14,6 +14,7 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
@@ -35,6 +36,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -213,6 +216,22 @@ class RecallTest {
     }
 
     @Test
+    void aPageThatIsLargerThanACommandHoldsUpNoRestore() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        ControlBackup.save(control, backup);
+        List<Track> tracks = Collections.nCopies(220, new Track(4_000, 2_000_000, 4_000, 900, Track.NONE, 2_500_000));
+        inForce(control.load(IntStream.range(0, CatalogPage.IDS)
+                .mapToObj(id -> new Title(id, "t" + id, tracks, false, 0, 0))
+                .toList()));
+        assertThat(Json.MAPPER.writeValueAsBytes(server.listing().pageOf(0)).length)
+                .isGreaterThan(Replica.MAX_COMMAND_BYTES);
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().pageOf(0).withdrawn()).hasSize(CatalogPage.IDS);
+    }
+
+    @Test
     void aNameKeepsItsLaterEditionIfTheBackupsIsGone() throws Exception {
         DirectorySync server = cluster.followAll(running).getFirst().sync();
         Title channel = TestCluster.title(2, "channel");
@@ -362,6 +381,90 @@ class RecallTest {
         eventually("it follows control", () -> back.titleNamed("film") != null);
         assertThat(back.titleNamed("film").id()).isEqualTo(again);
         assertThat(back.listing().settings().drained()).isEmpty();
+    }
+
+    @Test
+    void aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
+        long pardoned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("pardoned"))
+                .id();
+        long relapsed = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("relapsed"))
+                .id();
+        control.revoke(pardoned);
+        control.revoke(relapsed);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.reinstate(pardoned);
+            control.reinstate(relapsed);
+            long version = control.drain(schedulers.getFirst(), true);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume();
+        control.drain(schedulers.getLast(), false);
+        control.revoke(relapsed);
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> !back.listing().settings().gaps().isEmpty());
+        assertThat(back.listing().settings().keys().revoked()).containsExactly(relapsed);
+        assertThat(back.listing().settings().drained())
+                .containsExactly(schedulers.getFirst().name());
+    }
+
+    @Test
+    void controlFetchesWhatALateServerKnowsThoughThatCannotFindIt() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        Server scheduler = was.regions().getFirst().schedulers().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(scheduler)) {
+            long version = control.setPeerUpload(false);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                was.origins(),
+                was.ledgers(),
+                TestCluster.builder().build().controls());
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        cluster.restoreControl(backup);
+        ControlClient operator =
+                running.add(new ControlClient(ClusterDir.open(cluster.dir().path()), Duration.ofSeconds(60)));
+        operator.resume();
+        operator.apply(moved);
+
+        // With the file that it was started with.
+        running.add(cluster.follow(scheduler));
+
+        eventually("it is heard", () -> !operator.listing().settings().peerUpload());
+    }
+
+    @Test
+    void aServerThatMovedAfterTheBackupCountsOnceAmongMost() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        ControlBackup.save(control, backup);
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                TestCluster.builder().build().regions(),
+                was.origins(),
+                was.ledgers(),
+                was.controls());
+        control.apply(moved);
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        ClusterDir dir = ClusterDir.open(cluster.dir().path());
+        for (Server server : Stream.concat(
+                        moved.regions().getFirst().schedulers().stream(),
+                        was.ledgers().stream().skip(1))
+                .toList()) {
+            running.add(
+                    DirectorySync.start(dir, server, dir.dataDir(server), running.add(AdminServer.start(dir, server))));
+        }
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().settings().spec()).isEqualTo(moved);
     }
 
     @Test
