@@ -11,6 +11,9 @@
 **Fix.** When such a value is about to reach players, the publisher asks the source for the URL without it, and with no cookie that the source has set. If that gets 401 or 403 and the whole URL does not, the value is a token.
 It asks for the manifests' URLs and the first file's, once each. It does not ask where a signature stands beside the word, since a signature makes every parameter needed, and the word alone opens nothing.
 
+At first a source that hung up on the shorter URL, as nginx's `return 444` does, failed the publish (`probe_refuses_ordinary_url`, found by a model tester of the fixes). That now counts as no denial, provided that the whole URL is answered:
+`aWordWithoutWhichTheSourceHangsUpStays`, seen to fail first.
+
 **Tests.** `SourceSecretsTest.aWordWithoutWhichTheSourceDeniesAccessIsAToken` and `suchAWordLeavesNeither...`, seen to fail first. `aWordThatOnlyChoosesTheChannelStays` guards the other side.
 
 **Cost.** One or two requests for each such parameter. A source that answers a missing channel name with 403 has that name hidden, with a notice, or its key URL refused, until `--public-urls` is given.

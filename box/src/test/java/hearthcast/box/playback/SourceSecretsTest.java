@@ -226,6 +226,21 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
+    void aWordWithoutWhichTheSourceHangsUpStays() throws Exception {
+        serve(playlist("", "sportone-1.ts"));
+        var open = cdn.script;
+        cdn.script = ask -> {
+            if (ask.name().equals("v.m3u8") && ask.query().isEmpty()) {
+                throw new IllegalStateException("the server closes the connection");
+            }
+            return open.apply(ask);
+        };
+        publish(edition("/film/v.m3u8?tv=sportone"));
+
+        assertThat(listed("v.m3u8")).containsExactly("sportone-1.ts");
+    }
+
+    @Test
     @ExpectedToFail(value = "it cannot be told from a hash", withExceptions = AssertionError.class)
     void aTokenThatStandsOnlyInAFilesNameIsHidden() throws Exception {
         serve(playlist("", "1-9f3b7c1e5a2d48e6.ts"));

@@ -254,10 +254,17 @@ final class WebFolder {
         String rest = Stream.of(url.getRawQuery().split("&", -1))
                 .filter(other -> !other.equals(pair))
                 .collect(Collectors.joining("&"));
-        var newcomer = new HttpSource(access, patience);
+        var newcomer = new HttpSource(access, new Patience(patience.stall(), patience.stallsForWhole(), 2));
         try {
-            boolean isDemanded = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)))
-                    && !newcomer.denies(url);
+            boolean isDemanded;
+            try {
+                isDemanded = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)))
+                        && !newcomer.denies(url);
+            } catch (IOException _) {
+                // Some hang up on a URL that they do not know. This throws if the source is out of reach instead.
+                var _ = newcomer.denies(url);
+                isDemanded = false;
+            }
             demanded.put(key, isDemanded);
             return isDemanded;
         } catch (IOException e) {
