@@ -11,6 +11,11 @@ While the files are known to be the same, a new stamp in a key's URL, or a sessi
 
 **Tests.** `SourceBytesTest.aPackageThatIsEncryptedAnewBeforeAnySize...` and `aSourceWithoutVersionsThatChanges...`, seen to fail first. `aNewStampInAKeysUrl...` and `aSessionWithOtherAds...` guard the other side.
 
-**Cost.** One more reading of an encrypted package's manifests. A source without versions, with sample encryption and a stamp in its key's URL, is now refused when the stamp changes during the upload.
+**Two bugs in that fix,** found by a model tester of the fixes.
 
-**Left.** A swap between the playlist and the first size goes unnoticed if it changes only a long value in the key's query, and no IV or key id. That is what a stamp looks like.
+- `stamped_key_url_refuses_package`: an unchanged package was refused if its key's path was signed, or its source had no versions. A long run with a digit in an HTTP URL's path is now a stamp too. Where there are no versions, a new stamp has every segment read again instead. Two more rows of `aNewStampInAKeysUrlIsNoChangeWhileNoFileIsTouched` were seen to fail first.
+- `new_key_id_taken_for_stamp`: `?kid=UUID` passed for a stamp. A UUID, or a value under a name such as `id` or `kid`, now never does. Its rows of the first test were written with the fix.
+
+**Cost.** One more reading of an encrypted package's manifests, and of all its segments if its source has no versions and a stamp has changed.
+
+**Left.** A swap between the playlist and the first size goes unnoticed if it changes only a long value in the key's URL that is none of those, and no IV or key id. That is what a stamp looks like.

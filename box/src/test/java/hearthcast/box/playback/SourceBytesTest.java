@@ -344,14 +344,21 @@ class SourceBytesTest extends PackageStage {
         assertThat(cluster.text("show/" + segments + ".m4s")).isEqualTo("video " + segments);
     }
 
-    @Test
-    void aPackageThatIsEncryptedAnewBeforeAnySizeIsAskedForIsRefused() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "k?id=",
+                "k?kid=9f3b7c1e5a2d48e",
+                "k?k=123e4567-e89b-12d3-a456-42661417400",
+                "123e4567-e89b-12d3-a456-42661417400"
+            })
+    void aPackageThatIsEncryptedAnewBeforeAnySizeIsAskedForIsRefused(String key) {
         AtomicInteger lists = new AtomicInteger();
         cdn.script = ask -> ok(
                 ask.name().equals("a.ts")
                         ? media("under 2")
                         : playlist(
-                                "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/k?id="
+                                "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key
                                         + Math.min(2, lists.incrementAndGet()) + "\"\n",
                                 "a.ts"),
                 "ETag: same");
@@ -371,8 +378,9 @@ class SourceBytesTest extends PackageStage {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"k?at=170000000%d", "170000000%d/k"})
-    void aNewStampInAKeysUrlIsNoChangeWhileNoFileIsTouched(String uri) throws Exception {
+    @CsvSource({"k?at=170000000%d, ETag", "170000000%d/k, ETag", "9f3b7c1e5a2d48e%d/k, ETag", "k?at=170000000%d, X-None"
+    })
+    void aNewStampInAKeysUrlIsNoChangeWhileNoFileIsTouched(String uri, String version) throws Exception {
         AtomicInteger minute = new AtomicInteger();
         cdn.script = ask -> ok(
                 ask.name().equals("a.ts")
@@ -381,12 +389,28 @@ class SourceBytesTest extends PackageStage {
                                 "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"https://keys.invalid/" + uri.formatted(minute.get())
                                         + "\"\n",
                                 "a.ts"),
-                "ETag: same");
+                version + ": same");
         Edition edition = edition("/v.m3u8");
         minute.incrementAndGet();
         publish(edition);
 
         assertThat(played("v.m3u8")).containsExactly(media("video"));
+    }
+
+    @Test
+    void aNewStampAtASourceWithoutVersionsHasEverySegmentReadAgain() {
+        cdn.script = ask -> {
+            int key = cdn.count("b.ts") < 2 ? 1 : 2;
+            return ok(
+                    ask.name().equals("v.m3u8")
+                            ? playlist(
+                                    "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"https://keys.invalid/170000000" + key + "\"\n",
+                                    "a.ts",
+                                    "b.ts")
+                            : media("clear".repeat(200) + key));
+        };
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
     }
 
     @Test

@@ -157,8 +157,8 @@ public final class Edition {
         }
         addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
         source.tellTo(_ -> {});
-        readings = new SteadyReading(
-                entry(), parts.size(), () -> contents, new NamedKeys(source, presentations)::haveChanged);
+        readings =
+                new SteadyReading(entry(), parts.size(), () -> contents, new NamedKeys(source, presentations)::compare);
     }
 
     /** The path of the first top manifest, under the title's URL. */
@@ -473,11 +473,11 @@ public final class Edition {
             boolean isTouched = hasVersions && !versions.getFirst().equals(versions.getLast());
             // The beginning of a file says nothing of the segments that are ranges of it.
             boolean beginsAlike = !isOther && file.reference.isWhole() && file.headBytes > 0;
-            readings.onRead(
-                    hasVersions && !isTouched && !isOther
-                            ? NamedKeys.Files.UNTOUCHED
-                            : beginsAlike ? NamedKeys.Files.BEGIN_ALIKE : NamedKeys.Files.UNKNOWN,
-                    isTouched || isOther);
+            if (isTouched || isOther) {
+                readings.onRead(beginsAlike ? NamedKeys.Files.BEGIN_ALIKE : NamedKeys.Files.UNKNOWN);
+            } else if (!hasVersions) {
+                readings.onRead(NamedKeys.Files.UNVERSIONED);
+            }
         }
         return content.bytes();
     }

@@ -17,17 +17,29 @@ import java.util.stream.Collectors;
 final class NamedKeys {
     private static final Pattern KEY =
             Pattern.compile("(?:default_KID=\"|\\bIV=)[^\",\\s]+|#EXT-X-KEY:.*URI=\"[A-Za-z]+:.*");
-    private static final Pattern URI = Pattern.compile("URI=\"[^\"]*");
+    private static final Pattern URI = Pattern.compile("URI=\"https?:[^\"]*|\\?[^\"]*");
 
-    /** A time, or what may sign one. */
-    private static final Pattern STAMP = Pattern.compile("(?<=[?&])[^=&]*=[^&]{8,}|[0-9]{8,}");
+    private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
+    /** A time, or what may sign one. The group has what names a key instead. */
+    private static final Pattern STAMP = Pattern.compile("((?i)[?&](?:k|key|content)?[_-]?id=[^&]*|" + UUID + ")"
+            + "|(?<=[?&])[^=&]*=(?!" + UUID + ")[^&]{8,}|(?=[\\w-]*[0-9])[\\w-]{8,}");
 
     /** What is known of the files since their sizes were asked for, just after the manifests were read. The best comes first. */
     enum Files {
         UNTOUCHED,
+        /** The source gives no versions, and nothing else shows a change. */
+        UNVERSIONED,
         /** That is as good for AES-128, where another key changes the very first bytes. */
         BEGIN_ALIKE,
         UNKNOWN
+    }
+
+    enum Verdict {
+        SAME,
+        /** They have new stamps, or other ads', and nothing shows that the files have changed. */
+        EXCUSED,
+        OTHER
     }
 
     private record Reading(Set<String> keys, Set<String> paths) {}
@@ -41,26 +53,26 @@ final class NamedKeys {
         first = of(read.stream().filter(Presentation::isEnded).toList());
     }
 
-    /**
-     * A URL that is other at every reading belongs to a session, and says nothing. Nor, while the files are the same, does a
-     * fetched manifest with a new stamp in it, or with other ads.
-     */
-    boolean haveChanged(Files files) {
-        if (first.keys.isEmpty()) {
-            return false;
-        }
+    /** A URL that is other at every reading belongs to a session, and says nothing. */
+    Verdict compare(Files files) {
         try {
-            Reading second = readAgain();
+            Reading second = first.keys.isEmpty() ? first : readAgain();
+            if (second.keys.containsAll(first.keys)) {
+                return Verdict.SAME;
+            }
             Set<String> unstamped =
                     second.keys.stream().map(NamedKeys::unstamped).collect(Collectors.toSet());
             boolean isFetched = !source.access().hosts().isEmpty();
             Predicate<String> isExcused = key -> isFetched
-                    && (files == Files.UNTOUCHED || (files == Files.BEGIN_ALIKE && key.contains("METHOD=AES-128")))
+                    && files != Files.UNKNOWN
+                    && (files != Files.BEGIN_ALIKE || key.contains("METHOD=AES-128"))
                     && (unstamped.contains(unstamped(key)) || !second.paths.containsAll(first.paths));
-            return first.keys.stream().anyMatch(key -> !second.keys.contains(key) && !isExcused.test(key))
-                    && second.keys.equals(readAgain().keys);
+            if (first.keys.stream().allMatch(isExcused.or(second.keys::contains))) {
+                return Verdict.EXCUSED;
+            }
+            return second.keys.equals(readAgain().keys) ? Verdict.OTHER : Verdict.SAME;
         } catch (BadInput | UncheckedIOException _) {
-            return false; // A manifest's URL may work only once.
+            return Verdict.SAME; // A manifest's URL may work only once.
         }
     }
 
@@ -73,7 +85,7 @@ final class NamedKeys {
     private static String unstamped(String key) {
         return URI.matcher(key)
                 .replaceAll(uri ->
-                        Matcher.quoteReplacement(STAMP.matcher(uri.group()).replaceAll("")));
+                        Matcher.quoteReplacement(STAMP.matcher(uri.group()).replaceAll("$1")));
     }
 
     private static Reading of(List<Presentation> read) {

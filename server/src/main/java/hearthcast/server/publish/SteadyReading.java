@@ -3,13 +3,14 @@ package hearthcast.server.publish;
 import hearthcast.BadInput;
 import hearthcast.common.io.Crc;
 import hearthcast.server.publish.NamedKeys.Files;
+import hearthcast.server.publish.NamedKeys.Verdict;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -22,33 +23,30 @@ final class SteadyReading {
     private final int[] checksums;
     private final BitSet read = new BitSet();
     private final Supplier<List<Supplier<byte[]>>> afresh;
-    private final Predicate<Files> hasOtherKeys;
-    private volatile boolean isInDoubt;
+    private final Function<Files, Verdict> keys;
     private final AtomicReference<Files> known = new AtomicReference<>(Files.UNTOUCHED);
 
     /** @param afresh its segments as the source now gives them */
-    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh, Predicate<Files> hasOtherKeys) {
+    SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh, Function<Files, Verdict> keys) {
         this.entry = entry;
         this.checksums = new int[segments];
         this.afresh = afresh;
-        this.hasOtherKeys = hasOtherKeys;
+        this.keys = keys;
     }
 
-    /** @param mayHaveChanged whether the file has another version or beginning than it had */
-    void onRead(Files file, boolean mayHaveChanged) {
+    void onRead(Files file) {
         known.accumulateAndGet(file, BinaryOperator.maxBy(Comparator.naturalOrder()));
-        if (mayHaveChanged) {
-            isInDoubt = true;
-        }
     }
 
     /** Returns the content, or throws {@link BadInput}. */
     byte[] checked(int segment, byte[] content) {
         boolean isLast = note(segment, Crc.of(content));
-        if (isLast && hasOtherKeys.test(known.get())) {
+        Verdict verdict = isLast ? keys.apply(known.get()) : Verdict.SAME;
+        if (verdict == Verdict.OTHER) {
             throw changed();
         }
-        if (isLast && isInDoubt) {
+        Files doubtedFrom = verdict == Verdict.EXCUSED ? Files.UNVERSIONED : Files.BEGIN_ALIKE;
+        if (isLast && known.get().compareTo(doubtedFrom) >= 0) {
             int[] now = afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
             if (!Arrays.equals(now, checksums)) {
                 throw changed();
