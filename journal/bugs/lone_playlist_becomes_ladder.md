@@ -11,4 +11,6 @@
 **Test.** `LiveChangesTest.aMediaPlaylistThatBecomesATopPlaylistIsFollowed`, seen to fail first.
 
 **Cost.** HLS has no way to turn one kind of playlist into the other, so players that were watching have to load it again. The publisher says so.
-The reverse is still waited out with a notice, since a CDN may show a slate at the top URL while the variants go on.
+
+**The reverse** was left at first, and a model tester of the fixes showed it with ffmpeg (`ladder_to_lone_playlist_freezes`). It is now followed too, but only once every variant has stopped, since a CDN may show a slate at the top URL while they go on.
+`aTopPlaylistThatBecomesAMediaPlaylist...` was seen to fail first.

@@ -1,5 +1,7 @@
 package hearthcast.box.playback;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.server.publish.LiveChannel;
@@ -58,6 +60,25 @@ class LiveChangesTest extends ChannelStage {
 
         assertThat(text("900.m3u8")).contains("300.m3u8");
         assertThat(text("300.m3u8")).contains("300-5.m4s");
+    }
+
+    @Test
+    void aTopPlaylistThatBecomesAMediaPlaylistIsFollowedOnceItsVariantsHaveStopped() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        for (int segment = 1; segment < 12; segment++) {
+            encoder.segment(segment, segment < 6 ? new int[] {HIGH, LOW, 500} : new int[] {500});
+            Files.copy(
+                    encoder.folder.resolve("500.m3u8"),
+                    encoder.folder.resolve("top.m3u8"),
+                    REPLACE_EXISTING,
+                    COPY_ATTRIBUTES);
+            pass(ScriptedEncoder.SEGMENT_MS);
+            assertThat(text("top.m3u8"))
+                    .containsAnyOf("900.m3u8", segment < 6 ? "900.m3u8" : "500-" + segment + ".m4s");
+        }
+
+        assertThat(text("top.m3u8")).contains("500-11.m4s");
     }
 
     @Test
