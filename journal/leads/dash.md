@@ -30,7 +30,7 @@
 | A single playlist that becomes a top playlist freezes | Fixed: [lone_playlist_becomes_ladder](../bugs/lone_playlist_becomes_ladder.md) |
 | The wait for the manifest needs its folder | Fixed: [live_folder_not_waited_for](../bugs/live_folder_not_waited_for.md) |
 | A source's steering server can lead players astray | Not tried. |
-| A timeline that counts from 1970 ends as a static MPD of 57 years | Not tried. |
+| A timeline that counts from 1970 ends as a static MPD of 57 years | Fixed: [ended_epoch_timeline_hangs_dashjs](../bugs/ended_epoch_timeline_hangs_dashjs.md) |
 | A fractional `duration` is cut to a whole number | Fixed: [fractional_duration_cut](../bugs/fractional_duration_cut.md) |
 | With ffmpeg, a playlist that joins gets a discontinuity count that the others lack | By reading, fixed with [restart_renumbers_discontinuities](../bugs/restart_renumbers_discontinuities.md): the others now state theirs too. |
 | A 307's `hearthcast-waited-ms` stays in a live player's URL | Not tried. |

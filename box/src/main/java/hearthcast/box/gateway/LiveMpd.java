@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.xml.transform.TransformerException;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import org.xml.sax.SAXException;
 
@@ -179,6 +180,25 @@ final class LiveMpd {
             }
         }
         return any;
+    }
+
+    /** The text of one that has ended, with a timeline that starts at its first segment. Null if that is less than so far in. */
+    @Nullable
+    String fromFirstSegment(long leastMs) {
+        List<Period> periods = periods();
+        Period first = periods.getFirst();
+        long cutMs = first.templates()
+                .mapToLong(one -> Math.round((double) (number(runs(one).getFirst(), "t") - number(one, OFFSET))
+                        * 1000
+                        / (double) number(one, "timescale")))
+                .min()
+                .orElse(0);
+        if (cutMs < leastMs) {
+            return null;
+        }
+        place(first, first.id, 0, cutMs);
+        periods.stream().skip(1).forEach(later -> place(later, later.id, later.startMs - first.startMs - cutMs, 0));
+        return text(0, -first.startMs - cutMs, publishedMs());
     }
 
     /** Drops the segments whose middle is no later than this media time. */

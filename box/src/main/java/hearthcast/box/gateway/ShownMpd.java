@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.LiveMpd.Period;
 import hearthcast.box.gateway.Numbering.Shown;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,12 @@ final class ShownMpd {
 
     /** For so long, the period that players were in is still listed. dash.js learns of its end no other way. */
     private static final long LEFT_STAYS_MS = 30_000;
+
+    /** Those who were watching get the end on their own timeline, and then ask no more. */
+    private static final Duration END_SEEN_WITHIN = Duration.ofSeconds(15);
+
+    /** dash.js looks for a static MPD's first segment in steps of half a second, and a timeline may count from 1970. */
+    private static final Duration LONGEST_LEAD = Duration.ofDays(1);
 
     /** Where players have a published period, and how much of its start they lack. */
     record Place(long id, long startMs, long cutMs) {}
@@ -44,6 +51,11 @@ final class ShownMpd {
     /** The last period that was shown of an earlier edition, unless this one has it too. */
     private @Nullable Period left;
 
+    private @Nullable Long watchedUntilNs;
+
+    /** What those get who tune in after the end. */
+    private @Nullable Shown recording;
+
     private long leftUntilMs;
 
     /** @param remembered what {@link #layout} gave before the gateway restarted */
@@ -66,7 +78,18 @@ final class ShownMpd {
     }
 
     Shown shown(long nowNs) {
-        return standstill.apply(shown, nowNs);
+        if (!shown.document().text().contains(" type=\"static\"")) {
+            watchedUntilNs = nowNs + END_SEEN_WITHIN.toNanos();
+            return standstill.apply(shown, nowNs);
+        }
+        if (watchedUntilNs != null && nowNs - watchedUntilNs < 0) {
+            return shown;
+        }
+        if (recording == null) {
+            String text = new LiveMpd(shown.document().text()).fromFirstSegment(LONGEST_LEAD.toMillis());
+            recording = text == null ? shown : new Shown(Document.of(text), shown.edition());
+        }
+        return recording;
     }
 
     /** Until a new edition has something for players, they keep what they have. */
@@ -75,6 +98,7 @@ final class ShownMpd {
             join(now);
         }
         contents = now;
+        recording = null;
         Layout laid = layout;
         if (laid == null) {
             shown = new Shown(published(now), now.edition());

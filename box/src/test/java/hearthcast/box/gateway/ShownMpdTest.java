@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,27 @@ class ShownMpdTest {
         Contents next = contents(0, 0, new Period(0, "a", 0, 42));
 
         assertThat(textAt(42, next)).isEqualTo(next.document(PATH).text());
+    }
+
+    @Test
+    void anEndedChannelThatCountedFrom1970StartsAtItsMediaOnceItsViewersHaveSeenTheEnd() {
+        String text = """
+                <MPD %s publishTime="2027-01-01T00:00:00Z"><Period id="0" start="PT0S"><AdaptationSet><Representation>
+                <SegmentTemplate media="$Time$.m4s" presentationTimeOffset="0" timescale="1"><SegmentTimeline>
+                <S d="2" r="4" t="1800000000"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period></MPD>""";
+        List<Contents> both = Stream.of(
+                        "availabilityStartTime=\"1970-01-01T00:00:00Z\"",
+                        "mediaPresentationDuration=\"PT1800000010S\" type=\"static\"")
+                .map(kind -> new Contents(
+                        SegmentKey.of(0, 0, indexes++),
+                        new TitleIndex(PATH, Map.of(PATH, text.formatted(kind)), Map.of(), List.of()),
+                        0))
+                .toList();
+        assertThat(textAt(100, both.getFirst())).contains("Offset=\"0\"");
+        assertThat(textAt(102, both.getLast())).contains("Offset=\"0\"", "PT1800000010S");
+
+        assertThat(textAt(120, both.getLast()))
+                .contains("Offset=\"1800000000\"", "\"PT10S\"", "r=\"4\" t=\"1800000000\"");
     }
 
     @Test
