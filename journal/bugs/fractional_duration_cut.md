@@ -9,3 +9,5 @@
 **Fix.** Such a representation is read in a finer timescale, of up to a million ticks a second. One with a timeline or `$Time$` keeps its own, since its times name its files.
 
 **Tests.** `SourceBytesTest.aTemplatesDurationMayHaveAFraction` and `LiveTimelineTest.aDurationWithAFraction...`, seen to fail first.
+
+**Left.** By reading, a fraction that needs more ticks is rounded, so a live `2.005333333` that counts from 1970 is some 150 segments off.

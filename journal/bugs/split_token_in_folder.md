@@ -11,4 +11,4 @@ In a model of the rule, with 20,000 random base64url tokens each, those missed f
 
 **Tests.** `SourceSecretsTest.aFolderThatMayHoldATokenGetsAnotherName` and `aLocalKeyFileIsNoScriptForItsFoldersName`, seen to fail first.
 
-**Cost.** A fetched package with such a folder gets other paths, one new edition and no fallback, unless `--public-urls` is given.
+**Cost.** A fetched package with such a folder gets other paths, one new edition and no fallback, unless `--public-urls` is given. A model tester saw that with two of nine names, such as `Film_2024_HDv2_ENa1_DEa2`.

@@ -163,6 +163,7 @@ final class LiveMpd {
 
     /**
      * Gives a duration to each period that ends well before the next starts (ISO/IEC 23009-1, 5.3.2.1). False if none gets one.
+     * It ends a little before its media, since dash.js leaves a period for certain only once it stands past the end.
      *
      * @param hasStopped whether the last gets one too. It lies beyond its segments, lest players take it for the channel's end.
      */
@@ -175,7 +176,8 @@ final class LiveMpd {
             boolean isLast = i + 1 == periods.size();
             if (period.endMs() > period.startMs && (isLast ? hasStopped : periods.get(i + 1).startMs >= beyondMs)) {
                 period.element.setAttribute(
-                        "duration", duration((isLast ? beyondMs : period.endMs()) - period.startMs));
+                        "duration",
+                        duration((isLast ? beyondMs : period.endMs() - period.segmentMs() / 4) - period.startMs));
                 any = true;
             }
         }

@@ -131,7 +131,7 @@ class ShownMpdTest {
                     ? contents(0, 0, old, new Period(1, "b", 0, untilS, 70))
                     : contents(1, 70, new Period(0, "b", 0, untilS));
             assertThat(textAt(70 + untilS, back))
-                    .contains("PT12S", "<Period duration=\"PT30S\" id=\"0\"", "PT70S")
+                    .contains("PT12S", "<Period duration=\"PT29.5S\" id=\"0\"", "PT70S")
                     .containsOnlyOnce("duration");
         }
     }
