@@ -9,6 +9,10 @@
 **Fix.** Live advice still brings the gateway's measures for a shortage, but only a refusal, or a fetch that outlasts a usual attempt, withdraws the fallback. Such a fetch is noticed while it still runs,
 since in a shortage its refusal would come after the player had left.
 
-**Tests.** `ChannelPlayerTest.aLiveViewerThatIsOnlyAdvisedDownKeepsTheFallback`, seen to fail first, and `SegmentsTest.aLackOfRelaysIsAnOverloadOnlyOnceAFetchIsLate`.
+**Tests.** `ChannelPlayerTest.aLiveViewerThatIsOnlyAdvisedDownKeepsTheFallback`, seen to fail first, and `SegmentsTest.aLackOfRelaysIsAnOverloadOnlyOnceAFetchIsLate`. The case and its control held.
 
 **Cost.** In a live storm the fallback is withdrawn after one late attempt, about 4 s, and no longer at the first advice.
+
+**Open.** Such a viewer still stays on the lowest rung with the cap free: `LiveAdviceTest.itClimbsWhileTheCapIsFree` is expected to fail. Letting `Steering.isSafe` count the origin for a known live pool,
+while it has room for eight times what a film needs, passed that test and the core's top package, and left town-final's figures as they were. It was not kept, since the larger live storms
+did not finish in the time there was, and [cold relays' roots have emptied the cap before](../relays.md#small-crowds-on-a-small-cap).

@@ -8,7 +8,7 @@
 
 **Fix.** An ended top playlist names its edition. A running one gives `hearthcast-since`, the edition of tuning in, which leads to the first edition from there on that the gateway has seen end, or else to the newest.
 
-**Test.** `ChannelPlayerTest.aPlayerOfAnEndedChannelChangesRungWithinItsEdition`, for both viewers, seen to fail first.
+**Test.** `ChannelPlayerTest.aPlayerOfAnEndedChannelChangesRungWithinItsEdition`, for both viewers, seen to fail first. The case and its control held.
 
 **Cost.** A live top playlist's URIs now always have a query.
 

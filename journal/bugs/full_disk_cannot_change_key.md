@@ -15,4 +15,6 @@ A key that gets no new file is now written over the old one, a damaged copy firs
 `IdentityFileTest.aNewKeyIsStoredThoughNoFileCanBeMade` and `DirectorySyncTest.aHomeWhoseDiskHangsFollowsEveryEpoch` were seen to fail first.
 A review found that the first version could begin with the only whole copy: `theOnlyWholeCopyIsLeftAloneUntilTheOtherIsMended`, seen to fail first too.
 
+A real box on a full tmpfs changed key, was killed after `--retire`, and played again.
+
 **Left.** A disk that takes no write at all, being read-only or a full copy-on-write one, cannot keep a key.

@@ -11,7 +11,7 @@ So did a box whose own calendar lagged, beside schedulers that were right.
 If one calendar is right, the real month is one of the two and its count is whole. Months that a calendar showed too early are forgotten once both agree on an earlier one. The format is unchanged.
 
 **Tests.** `AllowanceTest.aCalendarThatLagsWhileAMonthTurnsGivesOneAllowance`, for either calendar, and the seeded `whileEitherCalendarIsRightNoMonthExceedsTheLimit` were seen to fail first.
-The tests of every earlier calendar bug pass unchanged.
+The tests of every earlier calendar bug pass unchanged. A copy of the case, with 100 s before the month turns in place of 30, held for either calendar and as a control.
 
 **Cost.** What is sent while the calendars differ counts in both months. A calendar that stays N whole months wrong, for N up to a year or two, leaves a limited box one allowance in N + 1 months.
 Nothing helps if both calendars are wrong.

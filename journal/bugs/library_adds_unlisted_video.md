@@ -8,6 +8,6 @@
 
 **Fix.** It takes the range that `EXT-X-MAP` or a `SegmentList` names, and nothing where they name none. A `SegmentBase` file keeps its whole start, with its index.
 
-**Test.** `InitializationTest.whatAManifestLeavesOutOfItsFileIsNoInitialization`, for HLS and DASH, seen to fail first.
+**Test.** `InitializationTest.whatAManifestLeavesOutOfItsFileIsNoInitialization`, for HLS and DASH, seen to fail first. The case and its control held.
 
 **Cost.** None.

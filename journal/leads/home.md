@@ -22,7 +22,7 @@ A verdict for each of the testers' suspicions. "From reading" means that no test
 | A look-up takes a stale scheduler's word | [stale_word_gives_404](../bugs/stale_word_gives_404.md) |
 | Requests in absolute form; refusals without jitter; the cache's limit blamed on the disk | [small_wrongs_of_a_home](../bugs/small_wrongs_of_a_home.md) |
 | An ended live name that is published again | [ended_channel_swaps_edition](../bugs/ended_channel_swaps_edition.md) |
-| A live viewer without two relays | [calm_live_ladder_has_no_fallback](../bugs/calm_live_ladder_has_no_fallback.md) |
+| A live viewer without two relays loses the fallback (its low rung is open) | [calm_live_ladder_has_no_fallback](../bugs/calm_live_ladder_has_no_fallback.md) |
 | `Allowance.isSaving` sticks after a hung disk | The count has a thread of its own, whose queue nothing else fills. It has no test. |
 
 ## Fixed earlier, from reading

@@ -1,0 +1,57 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.core.origin.Origin;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A lone viewer that follows its advice on a channel that no box relays. */
+class LiveAdviceTest {
+    private static final int TOP = 0;
+    private static final int LOWEST = 1;
+
+    @Test
+    @ExpectedToFail(value = "live advice never counts on the origin", withExceptions = AssertionError.class)
+    void itClimbsWhileTheCapIsFree() {
+        assertThat(trackAfterAMinute(50_000_000)).isEqualTo(TOP);
+    }
+
+    @Test
+    void itLeavesASmallCapToOthers() {
+        assertThat(trackAfterAMinute(2_000_000)).isEqualTo(LOWEST);
+    }
+
+    private static int trackAfterAMinute(long capBytesPerS) {
+        Stage stage = new Stage(SHARD_A);
+        List<Track> tracks =
+                List.of(new Track(4_000, 2_000_000, 4_000, 0, LOWEST), new Track(1_000, 500_000, 4_000, 0, Track.NONE));
+        stage.catalog = Catalog.of(List.of(new Title(0, "match", tracks, true, 0, 0)));
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(capBytesPerS);
+        stage.runMs(20_000);
+        Home viewer = stage.viewer(50);
+        viewer.readAhead(32_000_000);
+        int advised = LOWEST;
+        for (int sequence = 100; sequence < 115; sequence++) {
+            origin.onPublished(SegmentKey.of(0, TOP, sequence));
+            origin.onPublished(SegmentKey.of(0, LOWEST, sequence));
+            stage.runMs(1_000);
+            long segment = SegmentKey.of(0, advised, sequence);
+            Ending ending = new Ending();
+            viewer.request(segment, 4_000_000, sequence == 100, false, ending);
+            stage.runMs(3_000);
+            assertThat(ending.played).isEqualTo(segment);
+            advised = viewer.outlook(SegmentKey.of(0, TOP, sequence + 1));
+        }
+        return advised;
+    }
+}
