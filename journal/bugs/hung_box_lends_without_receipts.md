@@ -8,6 +8,6 @@
 
 **Fix.** A write of either that has taken 10 s counts as failing until it returns: the slots go off offer, and `/health` says why.
 
-**Tests.** `FileReceiptStoreTest.aWriteThatHangsCountsAsFailingUntilItReturns` and `AllowanceTest.aCountWhoseWriteHangs...`, both seen to fail first. The case and its control held.
+**Tests.** `FileReceiptStoreTest.aWriteThatHangsCountsAsFailingUntilItReturns` and `AllowanceTest.aCountWhoseWriteHangs...`, both seen to fail first. The case and its control held. With a monthly limit, viewers had also been refused; in one run since, none was.
 
 **Cost.** A disk that is that slow stops lending for a while. The receipts of the first 10 s are in memory alone until the disk or the ledger takes them.

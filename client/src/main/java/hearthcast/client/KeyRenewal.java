@@ -40,7 +40,7 @@ final class KeyRenewal implements AutoCloseable {
         this.directory = directory;
         this.join = join;
         this.dataDir = dataDir;
-        storing = Thread.ofVirtual().name("key-store").start(this::storeEach);
+        storing = Thread.ofPlatform().daemon().name("key-store").start(this::storeEach);
         thread = Thread.ofVirtual().name("key-renewal").start(() -> follow(first, onRenewed));
     }
 
@@ -69,7 +69,10 @@ final class KeyRenewal implements AutoCloseable {
         }
     }
 
-    /** A disk that fails or hangs holds no change up, since the old key may be retired meanwhile. */
+    /**
+     * A disk that fails or hangs holds no change up, since the old key may be retired meanwhile. On a virtual thread, a hung
+     * write would take one of a box's two carriers.
+     */
     private void storeEach() {
         try {
             while (true) {

@@ -171,6 +171,9 @@ final class OpenTitles {
         if (fetcher.catalog().title(id) == null) {
             Title newest = named(target.title(), patience);
             if (newest != null && newest.id() < id) {
+                if (System.nanoTime() - patience.startNs() > HomeDirectory.FIND_TIMEOUT.toNanos()) {
+                    throw Patience.exhausted();
+                }
                 named(NO_NAME, patience); // This home's catalogue may be older than the player's playlist.
             }
         }
