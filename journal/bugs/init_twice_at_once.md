@@ -9,3 +9,6 @@
 **Fix.** The draft folder is locked until it has been moved in.
 
 **Test.** `ClusterDirTest.aSecondInitIsRefusedWhileTheFirstIsAtWork`, seen to fail first. The tester's script held on the fix.
+
+**init_fails_on_shared_folder.** A model tester of the fixes found that this fix made `init` fail on a FUSE mount, which like NFS keeps a deleted file while it is open, so the draft could not be removed under its lock.
+It is now removed afterwards, and a failure to do so only warns. No unit test can mount such a folder.

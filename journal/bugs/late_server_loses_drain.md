@@ -12,3 +12,8 @@ drain a whole region. The entry `TakeInAwaited` does this, so stored logs replay
 and staying revoked is the safe side.
 
 **Test.** `RecallTest.aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince`, seen to fail first. Both of the tester's scripts held on the fix.
+
+**late_server_undoes_drain.** A model tester of the fixes found that the notes went by name, so a drain was undone if an `apply` had since renumbered its scheduler. They now go by address.
+
+**Elsewhere.** A late server with a later epoch also undid a routine `rotate-keys --retire`, since the later keys were taken whole. A key that control has retired now stays so.
+`ControlStateTest.aLateServerUndoesNeitherTheDrainOfARenumberedScheduler...` shows both, and was seen to fail first.

@@ -6,8 +6,8 @@
 
 **Cause.** [Every command passed on silence](../in-force.md), so that publishing would not stop for one origin that is down.
 
-**Fix.** The commands that take something away for safety's sake exit with 1 while any server but a control replica is silent: `revoke`, `purge` and `rotate-keys --retire --stolen`.
-The change is stored either way.
+**Fix.** The commands that take something away for safety's sake exit with 1 while any server but a control replica is silent: `revoke` and `purge`.
+The change is stored either way. `rotate-keys --retire --stolen` was among them at first, which stopped `new_epoch_reuses_stolen_key` from running: after a theft, the server that was taken is off on purpose.
 
 **Cost.** A script that runs them while a server is down now sees a failure. A repeated `purge` finds no such title, so `status` is what says that it has arrived.
 

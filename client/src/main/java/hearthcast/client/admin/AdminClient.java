@@ -72,6 +72,11 @@ public final class AdminClient implements AutoCloseable {
         return new AdminClient(new Connections(cluster.tls()), cluster.trust(), null, DEFAULT_TIMEOUT);
     }
 
+    /** Either of those, for a command that only asks how servers are, and may run on one of their hosts. */
+    public static AdminClient onlooker(ClusterDir cluster) {
+        return cluster.hasAdminToken() ? operator(cluster) : server(cluster);
+    }
+
     /** Shows nothing. */
     public static AdminClient home(TrustStore trust) {
         return new AdminClient(new Connections(trust.tls()), trust, null, DEFAULT_TIMEOUT);

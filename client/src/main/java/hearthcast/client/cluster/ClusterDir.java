@@ -155,6 +155,10 @@ public final class ClusterDir {
         return keys.read(ADMIN_TOKEN, text -> text);
     }
 
+    public boolean hasAdminToken() {
+        return Files.exists(path.resolve(KEYS).resolve(ADMIN_TOKEN));
+    }
+
     public AdminToken.Hashes adminHashes() {
         return keys.read(ADMIN_HASH, AdminToken.Hashes::parse);
     }
@@ -233,6 +237,7 @@ public final class ClusterDir {
         } catch (IOException e) {
             throw unwritable(path, e);
         }
+        discard(draft);
         return new ClusterDir(path);
     }
 
@@ -244,10 +249,11 @@ public final class ClusterDir {
         }
         try (FolderLock _ = FolderLock.take(draft)) {
             moveIn(path);
-            return true;
         } catch (IOException e) {
             throw unwritable(path, e);
         }
+        discard(draft);
+        return true;
     }
 
     private static void moveIn(Path path) throws IOException {
@@ -257,7 +263,15 @@ public final class ClusterDir {
                 DurableFiles.rename(draft.resolve(name), path.resolve(name));
             }
         }
-        DurableFiles.deleteTree(draft);
+    }
+
+    /** Only once it is unlocked, since NFS and FUSE keep an open file under another name. What is left of it does no harm. */
+    private static void discard(Path draft) {
+        try {
+            DurableFiles.deleteTree(draft);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete {}, which is no longer needed: {}", draft, e.toString());
+        }
     }
 
     private static void requireUnused(Path path) {

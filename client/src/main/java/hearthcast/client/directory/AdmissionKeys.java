@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
@@ -62,6 +63,17 @@ public record AdmissionKeys(
         both.addAll(other.revoked);
         return new AdmissionKeys(
                 further.masters, further.epoch, further.changeOverS, both, enrolmentTokenHash, further.retired);
+    }
+
+    /** These keys, but those that the other has retired let nobody in again. */
+    public AdmissionKeys stillRetiring(AdmissionKeys other) {
+        List<RetiredKey> revived = other.retired.stream()
+                .filter(key -> key.epoch() != epoch && key.master().equals(masters.get(key.epoch())))
+                .toList();
+        Map<Integer, Key> accepted = new HashMap<>(masters);
+        revived.forEach(key -> accepted.remove(key.epoch()));
+        return withMasters(accepted)
+                .withRetired(Stream.concat(retired.stream(), revived.stream()).toList());
     }
 
     /** What is left of earlier epochs. It falls when one is retired, and again when its key is dropped. */

@@ -129,7 +129,7 @@ class InForceTest {
                 .id();
         cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "unwanted"));
 
-        for (String line : List.of("revoke --box " + box, "purge --title unwanted", "rotate-keys --retire --stolen")) {
+        for (String line : List.of("revoke --box " + box, "purge --title unwanted")) {
             Program outcome = run(line);
             assertThat(outcome.status()).as(line).isOne();
             assertThat(outcome.err()).contains("is stored, but not in force", "origin-0");

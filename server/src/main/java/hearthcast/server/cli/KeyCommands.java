@@ -98,11 +98,6 @@ public final class KeyCommands {
         @Option(names = "--force", description = "Goes on even if some servers have not received the new key.")
         boolean force;
 
-        @Override
-        boolean needsEveryServer() {
-            return stolen;
-        }
-
         /** A new admin token needs neither control nor the old token, which may be lost. */
         @Override
         public Integer call() throws InterruptedException {

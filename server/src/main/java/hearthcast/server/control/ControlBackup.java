@@ -48,7 +48,7 @@ public final class ControlBackup {
         if (!content.cluster.equals(cluster.clusterId())) {
             throw new BadInput(file + " is a backup of another cluster");
         }
-        try (AdminClient client = AdminClient.operator(cluster)) {
+        try (AdminClient client = AdminClient.onlooker(cluster)) {
             if (!ServerSurvey.of(client, cluster.spec().controls(), ANSWER_TIMEOUT)
                     .answers()
                     .isEmpty()) {

@@ -228,7 +228,8 @@ final class ControlState implements StateMachine {
                 case Command.TakeInAwaited(long seen, ServerSettings theirs) -> {
                     version = Math.max(version, seen + SKIPPED_VERSIONS);
                     ServerSettings merged = Gaps.merged(settings, losses.sparing(theirs, settings), seen, version);
-                    settings = losses.itemised(merged, theirs, settings);
+                    settings = losses.itemised(
+                            merged.with(merged.keys().stillRetiring(settings.keys())), theirs, settings);
                     old = null;
                 }
                 case Command.CatchUp(long seen, ServerSettings theirs) -> {
@@ -246,7 +247,7 @@ final class ControlState implements StateMachine {
                             SettingsRules.apply(settings, command, version),
                             losses.unheard().isEmpty() ? Set.of() : Gaps.setBy(command));
             }
-            losses = losses.noting(entry.command(), version);
+            losses = losses.noting(entry.command(), settings, version);
             if (new View(oldVersion, settings, titles.pages()).equals(old)) {
                 return new Outcome(entry.request(), oldVersion, value, "");
             }

@@ -59,7 +59,7 @@ record Losses(
         return new Losses(recoveries, nextTitle, unheard, changedIn, next);
     }
 
-    Losses noting(Command command, long version) {
+    Losses noting(Command command, ServerSettings settings, long version) {
         List<String> changed = switch (command) {
             case Command.SetFallbacks(Map<String, String> urls) ->
                 urls.keySet().stream().map(Losses::fallback).toList();
@@ -67,7 +67,11 @@ record Losses(
             when publish.title().live() -> List.of(ladder(publish.title().name()));
             case Command.Publish publish -> List.of(edition(publish.title().id()));
             case Command.Revoke(long home, boolean _) -> List.of(revocation(home));
-            case Command.Drain(String scheduler, boolean _) -> List.of(drain(scheduler));
+            case Command.Drain(String scheduler, boolean _) ->
+                settings.spec().servers().stream()
+                        .filter(server -> server.name().equals(scheduler))
+                        .map(Losses::drain)
+                        .toList();
             case Command.Purge(String name) -> List.of(purge(name));
             case Command.RetireEpochs() -> List.of(THEFT);
             default -> List.of();
@@ -117,16 +121,14 @@ record Losses(
         long since = Gaps.partedIn(ours, theirs);
         Set<String> drained = new HashSet<>();
         for (RegionSpec region : merged.spec().regions()) {
-            List<String> idle = region.schedulers().stream()
-                    .filter(scheduler ->
-                            isDrained(scheduler, isChanged(drain(scheduler.name()), since) ? ours : theirs))
-                    .map(Server::name)
+            List<Server> idle = region.schedulers().stream()
+                    .filter(scheduler -> isDrained(scheduler, isChanged(drain(scheduler), since) ? ours : theirs))
                     .toList();
             // Each side kept one at work, but perhaps not the same.
             boolean leavesNone = idle.size() == region.schedulers().size();
             idle.stream()
-                    .filter(name -> !leavesNone || isChanged(drain(name), since))
-                    .forEach(drained::add);
+                    .filter(scheduler -> !leavesNone || isChanged(drain(scheduler), since))
+                    .forEach(scheduler -> drained.add(scheduler.name()));
         }
         AdmissionKeys keys = merged.keys();
         Set<Long> revoked = new LinkedHashSet<>(keys.revoked());
@@ -192,8 +194,9 @@ record Losses(
                         listed.isSameAs(scheduler) && settings.drained().contains(listed.name()));
     }
 
-    private static String drain(String scheduler) {
-        return "drain " + scheduler;
+    /** By address, since removing a scheduler renames those after it. */
+    private static String drain(Server scheduler) {
+        return "drain " + scheduler.hostAndPort();
     }
 
     private static String fallback(String name) {

@@ -116,6 +116,7 @@ final class PayoutFiles {
     }
 
     void read(String name, Consumer<Earned> rows) {
+        Archive.PAYOUT.requireOf(cluster, file(name));
         for (int group : Archive.PAYOUT.verify(file(name))) {
             Archive.PAYOUT.read(file(name), group, entry -> {
                 BalanceStream.read(entry, rows);

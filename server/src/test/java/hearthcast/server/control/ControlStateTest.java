@@ -2,9 +2,14 @@ package hearthcast.server.control;
 
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.RetiredKey;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Region;
@@ -63,6 +68,43 @@ class ControlStateTest {
         run(new Command.Drain("scheduler-west-2", true));
         assertThat(settings().placesToPassOver("west")).isEqualTo(0b101101);
         assertThat(settings().placesToPassOver("north")).isZero();
+    }
+
+    @Test
+    void aLateServerUndoesNeitherTheDrainOfARenumberedSchedulerNorARoutineRetirement() {
+        ClusterSpec three = builder().region("west", 3, 1, Region.UNLIMITED).build();
+        run(new Command.Apply(three));
+        run(new Command.PrepareEpoch(new Key(3, 4)));
+        run(new Command.UseEpoch(1, 0));
+        ControlState.View before = state.view();
+        ControlState restored = ControlState.fromBackup(state.toBackup(1_000));
+        run(new Command.PrepareEpoch(new Key(5, 6)));
+        run(new Command.UseEpoch(2, 0));
+        RegionSpec west = three.regions().getLast();
+        Server first = west.schedulers().getFirst();
+        String toml = ClusterFile.write(three);
+        int at = toml.lastIndexOf("[[region.scheduler]]", toml.indexOf("port = " + first.port() + "\n"));
+        ClusterSpec two = ClusterFile.parse(
+                "cluster.toml", toml.substring(0, at) + toml.substring(toml.indexOf("[[region.scheduler]]", at + 1)));
+
+        for (Command command : List.of(
+                new Command.Resume(
+                        before.version(), before.settings(), 1L << 50, 70, 1L << 33, three.origins(), Optional.empty()),
+                new Command.Drain("scheduler-west-2", true),
+                new Command.Apply(two),
+                new Command.RetireKeepingReceipts(),
+                new Command.TakeInAwaited(state.view().version(), settings()))) {
+            assertThat(apply(restored, 0, command).refusal()).isEmpty();
+        }
+
+        ServerSettings merged = restored.view().settings();
+        assertSoftly(softly -> {
+            softly.assertThat(merged.drained()).containsExactly("scheduler-west-1");
+            softly.assertThat(merged.keys().masters()).containsOnlyKeys(1, 2);
+            softly.assertThat(merged.keys().retired())
+                    .extracting(RetiredKey::epoch)
+                    .containsExactly(0);
+        });
     }
 
     @Test
