@@ -90,22 +90,14 @@ public record ServerSettings(
                                 + "; if that is gone for good, move it to a new host with `apply --stopped`");
     }
 
-    /**
-     * A bit for each drained shard among the region's first 64, once both of a shelf's may be drained. Homes look further only
-     * while one of the two is away. With one scheduler drained the other has the shelf, and boxes lend until they have moved.
-     */
-    public long placesToPassOver(String regionName) {
+    /** A bit for each drained shard among the region's first 64. */
+    public long drainedPlaces(String regionName) {
         long places = 0;
         for (RegionSpec region : spec.regions()) {
             List<Server> all = region.schedulers();
-            if (region.name().equals(regionName)
-                    && all.stream()
-                                    .filter(each -> drained.contains(each.name()))
-                                    .count()
-                            > 1) {
-                for (int place = 0; place < Math.min(Long.SIZE, all.size() * region.shardsPerScheduler()); place++) {
-                    places |= drained.contains(all.get(place % all.size()).name()) ? 1L << place : 0;
-                }
+            int shards = region.name().equals(regionName) ? all.size() * region.shardsPerScheduler() : 0;
+            for (int place = 0; place < Math.min(Long.SIZE, shards); place++) {
+                places |= drained.contains(all.get(place % all.size()).name()) ? 1L << place : 0;
             }
         }
         return places;

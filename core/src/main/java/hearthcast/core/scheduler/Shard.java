@@ -80,6 +80,7 @@ public final class Shard implements Node {
     private final LookAhead lookAhead;
     private final StandingQueue backlog = new StandingQueue();
 
+    private final DrainedShards drained = new DrainedShards();
     private final Abroad abroad = new Abroad();
     private final LiveEdges edges = new LiveEdges();
     private final Question question = new Question();
@@ -98,7 +99,6 @@ public final class Shard implements Node {
     private BitSet playedTitles = new BitSet();
     private ShelfPlan.@Nullable Draft draft;
     private int place;
-    private long drainedPlaces;
     private long nowUs;
     private long tickedUs;
     private long watchedUs = Times.LONG_AGO;
@@ -137,7 +137,7 @@ public final class Shard implements Node {
                 roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
         runs = new Runs(index, census, crowds, orders);
         channels = new Channels(directory, census, crowds, orders, edges);
-        answers = new Answers(link, roster, counters, salt, () -> central.down() | drainedPlaces);
+        answers = new Answers(link, roster, counters, salt, () -> central.down() | drained.toPassOver(nowUs));
         placer = new Placer(
                 roster, new Shortlist(roster, keys, random), runs, channels, edges, central, answers, counters);
     }
@@ -156,9 +156,9 @@ public final class Shard implements Node {
         registry.drain(draining);
     }
 
-    /** A bit for each of the region's shards that homes should pass over, as they do those that are down. */
-    public void passOver(long places) {
-        drainedPlaces = places;
+    /** A bit for each of the region's first 64 shards that is drained. */
+    public void onDrained(long places) {
+        drained.follow(places, ownRegion().schedulers(), env.nowUs());
     }
 
     /** The titles that viewers have asked for since the last call. */

@@ -186,9 +186,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                 .orElse(true);
     }
 
-    /** See {@link ServerSettings#placesToPassOver}. */
-    public long placesToPassOver() {
-        return listing().settings().placesToPassOver(me.region());
+    /** See {@link ServerSettings#drainedPlaces}. */
+    public long drainedPlaces() {
+        return listing().settings().drainedPlaces(me.region());
     }
 
     /** Where this scheduler's own shard number {@code local} stands in its region's ring, or -1. */

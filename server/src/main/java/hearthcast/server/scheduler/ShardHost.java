@@ -58,7 +58,7 @@ final class ShardHost implements AutoCloseable {
             index = place;
             if (shard != null) {
                 shard.drain(directory.isDrained());
-                shard.passOver(directory.placesToPassOver());
+                shard.onDrained(directory.drainedPlaces());
             }
         });
     }

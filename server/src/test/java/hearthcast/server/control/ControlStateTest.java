@@ -60,14 +60,14 @@ class ControlStateTest {
     }
 
     @Test
-    void homesPassOverDrainedShardsOnceBothOfAShelfsMayBeDrained() {
+    void drainedShardsAreNamedByTheirPlacesInTheRing() {
         run(new Command.Apply(builder().region("west", 3, 2, Region.UNLIMITED).build()));
         run(new Command.Drain("scheduler-west-0", true));
-        assertThat(settings().placesToPassOver("west")).isZero();
+        assertThat(settings().drainedPlaces("west")).isEqualTo(0b001001);
 
         run(new Command.Drain("scheduler-west-2", true));
-        assertThat(settings().placesToPassOver("west")).isEqualTo(0b101101);
-        assertThat(settings().placesToPassOver("north")).isZero();
+        assertThat(settings().drainedPlaces("west")).isEqualTo(0b101101);
+        assertThat(settings().drainedPlaces("north")).isZero();
     }
 
     @Test

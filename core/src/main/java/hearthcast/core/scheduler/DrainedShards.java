@@ -1,0 +1,33 @@
+package hearthcast.core.scheduler;
+
+/**
+ * The region's drained shards that homes should pass over, a bit for each place. Homes look beyond a shelf's two shards only
+ * while one is away, which matters once both may be drained. One that has only just been drained still has its boxes.
+ */
+final class DrainedShards {
+    private static final long MOVING_US = 60_000_000;
+
+    /** Those that are drained when this shard starts count as empty. */
+    private long places = -1;
+
+    private long earlier;
+    private long changedUs;
+    private boolean areOfSeveralSchedulers;
+
+    void follow(long drained, int schedulers, long nowUs) {
+        if (drained != places) {
+            earlier = places;
+            places = drained;
+            changedUs = nowUs;
+        }
+        long owners = 0;
+        for (long left = drained; left != 0; left &= left - 1) {
+            owners |= 1L << (Long.numberOfTrailingZeros(left) % schedulers);
+        }
+        areOfSeveralSchedulers = Long.bitCount(owners) > 1;
+    }
+
+    long toPassOver(long nowUs) {
+        return !areOfSeveralSchedulers ? 0 : nowUs - changedUs < MOVING_US ? places & earlier : places;
+    }
+}
