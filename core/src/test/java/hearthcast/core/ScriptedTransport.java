@@ -172,6 +172,9 @@ final class ScriptedTransport implements Transport, Assembly {
     /** The addresses of origins that say that they lack everything. */
     final Set<Long> emptyOrigins = new HashSet<>();
 
+    /** Those of origins whose transfers {@link Stage#ORIGIN} serves for them. */
+    final Set<Long> mirrors = new HashSet<>();
+
     /** Those of origins that refuse connections, and of origins that never answer one. */
     final Set<Long> deadOrigins = new HashSet<>();
 
@@ -197,7 +200,8 @@ final class ScriptedTransport implements Transport, Assembly {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.MISSING)));
         } else if (deadOrigins.contains(address)) {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.BROKEN)));
-        } else if (!silentOrigins.contains(address) && stage.leadsToSource(address, ticket)) {
+        } else if (!silentOrigins.contains(address)
+                && stage.leadsToSource(mirrors.contains(address) ? Stage.ORIGIN : address, ticket)) {
             stage.path.accept(transfer::onArrival);
         }
         return transfer;

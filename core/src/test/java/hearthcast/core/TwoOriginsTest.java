@@ -8,11 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Homes turn to the origin that can serve them. The second talks to shards, and sends no segments. */
+/** Homes turn to the origin that can serve them. The second sends no segments unless it is a mirror. */
 class TwoOriginsTest {
     private static final long SECOND_ORIGIN = ORIGIN + 10;
 
@@ -44,6 +45,25 @@ class TwoOriginsTest {
                 .toList();
         stage.runMs(4_000);
         assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void anOriginThatStandsBackCostsNoRequest() {
+        origins(100_000_000);
+        stage.transport.mirrors.add(SECOND_ORIGIN);
+        List<Ending> endings = new ArrayList<>();
+        for (int sequence = 0; sequence < 16; sequence++) {
+            if (sequence == 10) {
+                stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+                startSecond(100_000_000).lend(false);
+            }
+            for (Home home : homes) {
+                endings.add(Ending.request(home, Stage.SEGMENT + sequence));
+            }
+            stage.runMs(1_000);
+        }
+        stage.runMs(3_000);
+        assertThat(endings).allMatch(ending -> ending.ends.equals(List.of("PLAYED")));
     }
 
     @Test

@@ -427,8 +427,13 @@ public abstract class Download {
             return;
         }
         lackingAt = -1;
-        // A shard gives no pass for an origin that is refilling, so its word goes before this one's.
-        boolean asksShard = isSilenceBehind && !pool.reel.isLive() && isAwaited() && originMisses == 0;
+        // It may be refilling or standing back. A shard gives no pass for such a one, so it is asked before this one is
+        // again.
+        boolean asksShard = !pool.reel.isLive()
+                && isAwaited()
+                && (hasOther
+                        ? home.origins.isAt(used) && originMisses + 1 < MOST_MISSING
+                        : isSilenceBehind && originMisses == 0);
         if (asksShard) {
             pool.askAfresh();
         } else if (hasOther) {

@@ -162,7 +162,7 @@ public final class Origins {
             turnFrom(used);
         }
         failedUntilUs.put(used.place, link.nowUs() + AVOIDED_US);
-        return isNews && hasChoice() && access != null && access.place == used.place;
+        return isNews && hasChoice() && isAt(used);
     }
 
     void onSilent(Access used) {
@@ -177,6 +177,11 @@ public final class Origins {
     /** Whether one has only just fallen silent, and so may be back in time. */
     boolean mayHaveStalled() {
         return silentSinceUs.values().stream().anyMatch(sinceUs -> link.nowUs() - sinceUs < STALL_US);
+    }
+
+    /** Whether the pass in use is still for this origin. */
+    boolean isAt(Access used) {
+        return access != null && access.place == used.place;
     }
 
     boolean hasChoice() {
@@ -216,7 +221,7 @@ public final class Origins {
             if (!hasFailed(place)) {
                 hasOther = true;
                 Access held = passes.get(place);
-                if (access != null && access.place == used.place && held != null && link.nowUs() < held.endUs) {
+                if (isAt(used) && held != null && link.nowUs() < held.endUs) {
                     access = held;
                 }
             }

@@ -129,7 +129,6 @@ final class Placer {
         answers.begin(ask)
                 .liveEdge(edge != null && edge.isFresh(ask.nowUs) ? edge.sequence : -1)
                 .edgeAgeUs(edge == null ? 0 : Math.clamp(ask.nowUs - edge.publishedUs, 0, Integer.MAX_VALUE))
-                .down(central.down())
                 .flags()
                 .more(more)
                 .crowd(crowded)
