@@ -12,3 +12,4 @@ The change is stored either way. `rotate-keys --retire --stolen` was among them 
 **Cost.** A script that runs them while a server is down now sees a failure. A repeated `purge` finds no such title, so `status` is what says that it has arrived.
 
 **Tests.** `InForceTest.whatShutsAHomeOrATitleOutFailsWhileAServerIsSilent`, seen to fail first. `onlyAnIdThatWasGivenOutCanBeRevoked` revoked with only control running, and now starts the other servers.
+`MonitoringTest.theDemoStartsWithATinyCap...` purges while the origin is dead, and now asks that the change is stored, as it did for the cap.

@@ -181,8 +181,8 @@ class MonitoringTest {
     @Test
     @Order(6)
     void theDemoStartsWithATinyCapAndNoSample() throws Exception {
-        demo.succeed("purge", "--title", "sample");
         // The origin is still dead.
+        assertThat(demo.run("purge", "--title", "sample").err()).contains("the change is stored");
         assertThat(demo.run("set", "--cap-mbps", "0.001").err()).contains("the cap is stored");
         demo.stop();
         demo.startAgain();
