@@ -1,9 +1,9 @@
-"""Under a few random schedules of faults, viewers still get lower rungs 40 s after the last fault has healed.
+"""Under a few random schedules, service or the top rung is not back 40 s after the last fault has healed.
 With `control`, the schedules are those of other seeds."""
 
 from rig import *
 
-for seed in (1, 2) if "control" in sys.argv else (910533, 910719):
+for seed in (1, 2) if "control" in sys.argv else (910533, 930772):
     run = subprocess.run([HC, "sim", "--random", "1", "--seed", str(seed), "--out", W / str(seed)], capture_output=True, text=True)
     said = run.stdout + run.stderr
     late = [line for line in said.splitlines() if "did not return" in line]
