@@ -12,4 +12,7 @@
 
 **Cost.** A live top playlist's URIs now always have a query.
 
-**Left.** The gateway remembers an end only with the index. After its restart, or eight other titles, a viewer who tuned in before the end follows into the new edition, as any live player does.
+**The rest.** A model tester of the fixes showed that the gateway forgot the end at a restart, or after eight other titles. It now fetches the newest index of the edition of tuning in, once, if it has no recent one.
+The same test has a restart, and that was seen to fail first. The case held in both forms, and as a control. This may delay one reload by 2 s.
+
+**Left.** After a restart only that edition is looked at, so a viewer who had followed a takeover before the end is still led on. So is one whose old index is out of reach while the new edition is live, since that is how a takeover looks.

@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.client.CutOffException;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.hls.TrackLayout;
@@ -47,6 +48,7 @@ final class OpenTitle {
 
     private volatile @Nullable Contents index;
     private volatile @Nullable Unavailable newerIsMissing;
+    private volatile boolean isEndLearned;
     private int indexSequence = -1;
     private volatile long confirmedNs;
     private @Nullable Unavailable failure;
@@ -102,6 +104,26 @@ final class OpenTitle {
     boolean hasEnded() {
         Contents known = index;
         return isLive && known != null && known.index().hasEnded();
+    }
+
+    /**
+     * Makes {@link #hasEnded} sure for an edition that has been replaced, and so changes no more.
+     *
+     * @param mustKnow otherwise one try is enough
+     */
+    void learnEnd(Patience patience, boolean mustKnow) throws Unavailable, InterruptedException {
+        if (!isEndLearned && !hasEnded() && knownIndex() == null) {
+            try {
+                currentIndex(mustKnow ? patience : patience.within(INDEX_DEADLINE), false);
+            } catch (Unavailable | CutOffException e) {
+                if (mustKnow) {
+                    throw e instanceof Unavailable why
+                            ? why
+                            : Unavailable.of(new RefusedException(Refusal.NO_SCHEDULER, 0));
+                }
+            }
+        }
+        isEndLearned = true;
     }
 
     /** The index that is at hand, unless it may be badly out of date. */

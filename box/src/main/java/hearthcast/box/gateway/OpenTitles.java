@@ -157,11 +157,11 @@ final class OpenTitles {
     }
 
     @Nullable
-    Title title(Target target, Patience patience) throws Unavailable {
+    Title title(Target target, Patience patience) throws Unavailable, InterruptedException {
         if (target.edition().isEmpty()) {
             Title newest = target.title().isEmpty() ? null : named(target.title(), patience);
             return newest != null && ID.matcher(target.since()).matches()
-                    ? followed(Integer.parseInt(target.since()), newest)
+                    ? followed(Integer.parseInt(target.since()), newest, patience)
                     : newest;
         }
         if (!ID.matcher(target.edition()).matches()) {
@@ -182,7 +182,16 @@ final class OpenTitles {
     }
 
     /** A live player follows its channel from edition to edition, but not past an end. */
-    private synchronized Title followed(int since, Title newest) {
+    private Title followed(int since, Title newest, Patience patience) throws Unavailable, InterruptedException {
+        Title first = since < newest.id() ? fetcher.catalog().title(since) : null;
+        if (first != null && first.live() && first.name().equals(newest.name())) {
+            // After a takeover the old index may be out of reach, and the channel has to play on.
+            open(first).learnEnd(patience, !newest.live());
+        }
+        return firstEnded(since, newest);
+    }
+
+    private synchronized Title firstEnded(int since, Title newest) {
         return open.entrySet().stream()
                 .filter(one -> one.getKey() >= since && one.getKey() < newest.id())
                 .filter(one -> one.getValue().name().equals(newest.name())

@@ -7,15 +7,16 @@ import hearthcast.client.hls.FallbackUrl;
 import hearthcast.server.publish.LiveChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where the URLs that a live player has lead it later on. */
 class ChannelPlayerTest extends ChannelStage {
     private static final String STEERING = "tv/hearthcast-steering.json";
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aPlayerOfAnEndedChannelChangesRungWithinItsEdition(boolean tunesInBeforeTheEnd) throws Exception {
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void aPlayerOfAnEndedChannelChangesRungWithinItsEdition(boolean tunesInBeforeTheEnd, boolean boxRestarts)
+            throws Exception {
         goOnAir();
         String early = tunesInBeforeTheEnd ? lastUri("top.m3u8") : null;
         encoder.end(HIGH, LOW);
@@ -29,6 +30,9 @@ class ChannelPlayerTest extends ChannelStage {
         encoder.segment(2, HIGH, LOW);
         encoder.end(HIGH, LOW);
         cluster.publish(encoder.folder.resolve("top.m3u8"), "tv");
+        if (boxRestarts) {
+            cluster.restartGateway(null);
+        }
 
         assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("a 300 2");
         assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("b 300 2");
