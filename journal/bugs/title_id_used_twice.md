@@ -30,6 +30,7 @@ homes of earlier releases could play no title that had one; it was not built. Re
 **A second fix.** Both rejected ideas are cheap if only a *blind* restore pays for them: one that hears no server with a directory as new as the backup's, or not most servers.
 It skips 262,144 more ids, above any catalogue that a restore with servers could have been given. And it keeps to a ceiling, which is where a later blind restore of the same file would start,
 so the two cannot meet however much is published. The next backup lifts the ceiling. A held-back `publish` waits, and it and `/health` name that remedy.
+At first it waited only 30 s, so a library's uploads failed as they raced for ids (blind_restore_fails_library, by a model tester of the fixes). It now waits ten minutes; `TitlePaceTest` was seen to fail first.
 
 Pacing every restore would also cover servers that are all put back to old disks, but would slow the ordinary case. Never lifting it would make a library of 100,000 titles take a week after a day-old backup.
 A note in the cluster's folder or beside the backup is lost in just the disaster that needs it. Random ids meet more often than counted ones, in a range of 8M.

@@ -82,3 +82,15 @@ Each is a model tester's suspicion. A verdict is from reading unless it names a 
 | An empty replica of a group that the backup lacks is then founded blank | True by reading, and not changed. It passes for an old disk, and takes what any other replica has. If all three are empty, the group starts anew without `--all-lost`. |
 | `restore` renames `replica/`, which may be a mount point or a link | Not run. A mount point should fail before anything has moved, and a link loses no data. |
 | A restore gives the backup's edition the later edition's fallback | No broken promise: a fallback is set for a name, `set` stays in force, and what a fallback holds is outside the promises |
+
+## The fixes, at bb98d287
+
+| Lead | Verdict |
+|---|---|
+| A second drain refuses viewers | [Fixed](../bugs/two_drains_hide_boxes.md) |
+| `purge` cannot be repeated until it exits with 0 | True, and [a cost](../bugs/silent_server_lacks_revocation.md) |
+| Twins lend at two shards when their first returns; a member whose round trip is over 250 ms loses its place | Not tried. Both belong to what is [left open](../bugs/twin_boxes_lose_credit.md). |
+| `status` fails throughout the restarts for a new admin token | True, as it was with a token made by hand: follow each server's `/health` |
+| A backup lifts the ceiling before its file is saved | True by reading. The command then fails, and has to be repeated. |
+| The ceiling of a backup that is years old no longer rises | True by reading. A new backup lifts it, as the message says. |
+| Borrowers are not told of another region's drained shards | Not tried |

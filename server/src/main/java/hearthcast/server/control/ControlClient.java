@@ -28,11 +28,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The operator's side of control, for any thread. Each call finds the leader, retries, and takes effect once. A change
@@ -47,6 +49,11 @@ public final class ControlClient implements AutoCloseable {
 
     /** A call that takes this long may be waiting on a replica that has been cut off and replaced. */
     private static final Duration SUSPECT_AFTER = Duration.ofMillis(500);
+
+    /** A library's uploads all wait for the same few ids; see {@link TitlePace}. */
+    private static final Duration LONGEST_HELD_BACK = Duration.ofMinutes(10);
+
+    private static final int TRIES_BEFORE_NOTICE = 20;
 
     /** Batches of these sizes fit one log entry, whatever their names. */
     private static final int TRACKS_PER_BATCH = 8_000;
@@ -63,6 +70,7 @@ public final class ControlClient implements AutoCloseable {
     private final DirectoryFetcher fetcher;
     private final SecureRandom random = new SecureRandom();
     private final AtomicLong newestChange = new AtomicLong();
+    private final AtomicBoolean hasNoticedPace = new AtomicBoolean();
     private volatile int leader;
     private volatile @Nullable Listing known;
 
@@ -348,7 +356,13 @@ public final class ControlClient implements AutoCloseable {
                 failure = e;
             } catch (IOException e) {
                 refusals.remove(index);
-                heldBack = String.valueOf(e.getMessage()).endsWith(TitlePace.HELD_BACK) ? e : heldBack;
+                if (String.valueOf(e.getMessage()).endsWith(TitlePace.HELD_BACK)) {
+                    untilNs = heldBack == null ? System.nanoTime() + LONGEST_HELD_BACK.toNanos() : untilNs;
+                    heldBack = e;
+                    if (tried >= TRIES_BEFORE_NOTICE && !hasNoticedPace.getAndSet(true)) {
+                        LoggerFactory.getLogger(ControlClient.class).warn(TitlePace.HELD_BACK);
+                    }
+                }
                 failure = e;
             }
             if (tried >= controls.size() - 1) {

@@ -123,12 +123,16 @@ class RecallTest {
         cluster.startControl();
         control.listing();
 
-        try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ZERO)) {
-            TestCluster.eventually(
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
+            Command begin = new Command.Begin("second", "", false);
+            eventually(
                     "the leader's own answer",
-                    () -> String.valueOf(
-                                    catchThrowableOfType(IOException.class, () -> hasty.begin("second", "", false)))
-                            .contains("control backup"));
+                    () -> cluster.dir().spec().controls().stream()
+                            .map(replica -> catchThrowableOfType(
+                                    IOException.class,
+                                    () -> admin.post(
+                                            replica, ControlServer.COMMAND + "?request=1", begin, Outcome.class)))
+                            .anyMatch(refusal -> String.valueOf(refusal).contains("control backup")));
         }
         ControlBackup.save(control, temp.resolve("newer"));
         assertThat(control.begin("second", "", false)).isEqualTo(past);
