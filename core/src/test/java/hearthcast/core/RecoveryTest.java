@@ -42,6 +42,16 @@ class RecoveryTest {
     }
 
     @Test
+    void soDoesOneWhoseOnlyPoolWasThinAndHasFilled() {
+        stage.lend(2, 1);
+        play(2, 4_000);
+        IntStream.rangeClosed(3, 20).forEach(serial -> stage.box(serial, 1));
+        play(7, 4_000);
+
+        assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);
+    }
+
+    @Test
     void oneSlowBoxThatStillDeliversEarlyCostsNoStartItsTopRung() {
         playThroughSlowBoxes(1);
         assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);

@@ -197,6 +197,11 @@ public final class Pools {
         thinUs = enough ? thinUs : nowUs();
     }
 
+    /** A run that was thin has turned out to have holders enough, so they were only away. */
+    void onRefilled() {
+        wasLatestEnough = true;
+    }
+
     /** One silent box is doubted. A second may mean that many have gone, or that this home has moved, so all must answer. */
     void onSilent(Pool pool, Link box, boolean hadBegun) {
         long now = nowUs();

@@ -86,6 +86,10 @@ final class Search {
     private boolean named;
     private boolean heardAtHome;
     private boolean overLimit;
+    private boolean wasThin;
+
+    /** How many boxes of its own region have been named since it was judged, with its best rung on a shelf. Copies do not count. */
+    private int shelved;
 
     Search(Pools home, Pool pool) {
         this.home = home;
@@ -225,7 +229,14 @@ final class Search {
             // A shard that is behind shortens its lists.
             if (judged && !pool.reel.isLive() && pool.reel.top() > 0 && (enough || !congested)) {
                 home.onFirstList(enough);
+                wasThin = !enough;
+                shelved = 0;
             }
+        } else if (wasThin
+                && shelved >= Pool.ENOUGH
+                && pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH) {
+            wasThin = false;
+            home.onRefilled();
         }
     }
 
@@ -386,6 +397,7 @@ final class Search {
                     field.startByUs(),
                     answer.lifeUs(),
                     field.mint());
+            shelved += field.shelved() > pool.bestRung() && !home.asker.isAbroad(shard) ? 1 : 0;
             pool.onGrant(shard, grant, field);
         }
         for (AnswerDecoder.PassDecoder field : answer.pass()) {
