@@ -10,7 +10,7 @@
 "a source had begun" first. So an origin that was killed in mid-segment still gave `NO_CAPACITY` or `TOO_SLOW`, as a model tester of the fixes saw once.
 
 **Fix of the lateness.** A refused connection is also what a restarting origin gives, and a request that waits gets its segment, where many players skip one that is refused. So the home must know how
-long the origin has been gone. That was first thought to need a new field on the wire. But a pass already says what its origin can spare, which is nothing for a silent one, and a number below zero now gives the seconds of that silence.
+long the origin has been gone. That was first thought to need a new field on the wire. But a pass already says what its origin can spare, which is nothing for a silent one, and a number below zero now gives the seconds for which all have been silent.
 Older homes read it as no room, and older shards never send it.
 
 An on-demand request ends early if it was made after 8 s of such silence, its own bid was refused or unanswered, a search of 1.2 s found no box, and no lower rung could stand in.

@@ -234,7 +234,7 @@
       <field name="origin" id="22" type="uint8" description="Its place in the directory."/>
       <field name="standing" id="23" type="int32"/>
       <field name="expiresUs" id="24" type="int64" description="By the origin's calendar."/>
-      <field name="spareBytesPerS" id="25" type="float" description="How much of the cap is not taken by what cannot wait. Below zero, for how many seconds the origin has been silent."/>
+      <field name="spareBytesPerS" id="25" type="float" description="How much of the cap is not taken by what cannot wait. Below zero, for how many seconds all origins have been silent."/>
       <field name="key0" id="26" type="int64" description="With key1, the pass's key, encrypted under the holder's."/>
       <field name="key1" id="27" type="int64"/>
     </group>

@@ -67,6 +67,25 @@ class TwoOriginsTest {
     }
 
     @Test
+    void aStallIsWaitedOutThoughTheOtherOriginHasLongBeenDead() {
+        origins(100_000_000);
+        stage.stop(SECOND_ORIGIN);
+        stage.transport.deadOrigins.add(SECOND_ORIGIN);
+        stage.runMs(12_000);
+
+        stage.lost = datagram -> datagram.to() == ORIGIN;
+        stage.transport.silentOrigins.add(ORIGIN);
+        stage.runMs(2_000);
+        Ending ending = new Ending();
+        homes.forEach(home -> home.request(Stage.SEGMENT, 20_000_000, false, false, ending));
+        stage.runMs(3_000);
+        stage.lost = _ -> false;
+        stage.transport.silentOrigins.clear();
+        stage.runMs(17_000);
+        assertThat(ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
     void homesLeaveAFullOriginForOneWithRoom() {
         origins(1_000_000);
         homes.forEach(Ending::request);

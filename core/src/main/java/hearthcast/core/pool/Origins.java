@@ -56,7 +56,7 @@ public final class Origins {
     private int lackingPlace;
     private long lackedUs = Times.LONG_AGO;
     private double spareBytesPerS;
-    /** Since when the shard that gave the latest pass has not heard from its origin, which was the best that it had. */
+    /** Since when the shard that gave the latest pass has heard from no origin. */
     private long unheardSinceUs = Times.NEVER;
 
     private long restsUntilUs;

@@ -44,11 +44,6 @@ final class Central {
             return stampUs != Times.LONG_AGO && nowUs - stampUs > VALID_US;
         }
 
-        /** What a pass says of it: the bytes a second that it can spare or, below zero, the seconds of its silence. */
-        double spare(long nowUs) {
-            return isSilent(nowUs) ? (double) (stampUs - nowUs) / 1e6 : (double) spareBytesPerS;
-        }
-
         /** Whether what cannot wait takes nearly all that it can send. */
         boolean isFull() {
             return spareBytesPerS <= bytesPerS / 10;
@@ -76,6 +71,15 @@ final class Central {
         return bytesPerS;
     }
 
+    /** What a pass says: the bytes a second that its origin can spare or, below zero, for how many seconds all have been silent. */
+    double spare(Origin of, long nowUs) {
+        long heardUs = of.stampUs;
+        for (Origin origin : origins) {
+            heardUs = Math.max(heardUs, origin.stampUs);
+        }
+        return nowUs - heardUs > VALID_US ? (double) (heardUs - nowUs) / 1e6 : (double) of.spareBytesPerS;
+    }
+
     /** A bit for each shard of this region that the origins have not heard from. */
     long down() {
         return down;
@@ -101,7 +105,7 @@ final class Central {
         asks++;
         for (Origin origin : origins) {
             double weight = origin.isSilent(ask.nowUs)
-                    ? 1e-3
+                    ? 1e-9
                     : (double) origin.bytesPerS * (ask.urgent && origin.isFull() ? 1e-3 : 1);
             weight *= ask.avoids(~origin.place) ? 1e-6 : 1;
             // A home keeps its connection, so it is sent to the same one each time (weighted rendezvous hashing).

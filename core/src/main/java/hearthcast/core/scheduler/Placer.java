@@ -146,7 +146,7 @@ final class Placer {
                 list,
                 origin,
                 ask.forCopy ? copyStanding : Pass.VIEWER,
-                origin == null ? 0 : origin.spare(ask.nowUs));
+                origin == null ? 0 : central.spare(origin, ask.nowUs));
     }
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link, long account) {
