@@ -129,7 +129,6 @@ final class Placer {
         answers.begin(ask)
                 .liveEdge(edge != null && edge.isFresh(ask.nowUs) ? edge.sequence : -1)
                 .edgeAgeUs(edge == null ? 0 : Math.clamp(ask.nowUs - edge.publishedUs, 0, Integer.MAX_VALUE))
-                .down(central.down())
                 .flags()
                 .more(more)
                 .crowd(crowded)
@@ -147,7 +146,7 @@ final class Placer {
                 list,
                 origin,
                 ask.forCopy ? copyStanding : Pass.VIEWER,
-                origin == null ? 0 : origin.spare(ask.nowUs));
+                origin == null ? 0 : central.spare(origin, ask.nowUs));
     }
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link, long account) {
