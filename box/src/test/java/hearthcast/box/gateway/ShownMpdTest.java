@@ -149,7 +149,7 @@ class ShownMpdTest {
     @Test
     void anEndedChannelThatCountedFrom1970StartsAtItsMediaOnceItsViewersHaveSeenTheEnd() {
         String text = """
-                <MPD %s publishTime="2027-01-01T00:00:00Z"><Period id="0" start="PT0S"><AdaptationSet><Representation>
+                <MPD KIND publishTime="2027-01-01T00:00:00Z"><Period id="0" start="PT0S"><AdaptationSet><Representation>
                 <SegmentTemplate media="$Time$.m4s" presentationTimeOffset="0" timescale="1"><SegmentTimeline>
                 <S d="2" r="4" t="1800000000"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period></MPD>""";
         List<Contents> both = Stream.of(
@@ -157,7 +157,7 @@ class ShownMpdTest {
                         "mediaPresentationDuration=\"PT1800000010S\" type=\"static\"")
                 .map(kind -> new Contents(
                         SegmentKey.of(0, 0, indexes++),
-                        new TitleIndex(PATH, Map.of(PATH, text.formatted(kind)), Map.of(), List.of()),
+                        new TitleIndex(PATH, Map.of(PATH, text.replace("KIND", kind)), Map.of(), List.of()),
                         0))
                 .toList();
         assertThat(textAt(100, both.getFirst())).contains("Offset=\"0\"");
