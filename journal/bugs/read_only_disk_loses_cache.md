@@ -11,4 +11,7 @@
 **Test.** `DiskCacheTest.aDiskThatRefusesWritesThoughItHasRoomKeepsItsCache`, seen to fail first. `RolesTest.aBoxWhoseDiskIsTooFull...` had made its probe fail with a folder in the way,
 which is this fault. It now gets a real ENOSPC from `/dev/full`, and asserts the same.
 
-**Cost.** Java tells those two errors only in words. Under a locale that translates them, a quota or a lack of inodes is not noticed.
+**A wrong first version** knew those two errors by their English words, the only sign that Java gives. A model tester of the fixes showed, as `other_language_keeps_full_disk`, that a German box
+out of inodes then never made room. The words now come from the C library itself. `NoRoomTest` was written after that fix. The case and its control held.
+
+**Cost.** None.

@@ -1,5 +1,6 @@
 package hearthcast.box;
 
+import hearthcast.box.files.NoRoom;
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
@@ -45,9 +45,6 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     /** More than all of a box's receipts take. */
     private static final long GIVEN_UP_BYTES = 4 << 20;
-
-    /** Java tells ENOSPC and EDQUOT only by the C library's words. */
-    private static final Pattern NO_ROOM = Pattern.compile("(No space left on device|[Qq]uota exceeded)$");
 
     private final SegmentFiles files;
     private final Path probe;
@@ -191,7 +188,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         try {
             Files.delete(Files.write(probe, new byte[1]));
         } catch (IOException e) {
-            if (NO_ROOM.matcher(String.valueOf(e.getMessage())).find()) {
+            if (NoRoom.caused(e)) {
                 return true;
             }
         }
