@@ -88,7 +88,7 @@ Each is a model tester's suspicion. A verdict is from reading unless it names a 
 | Lead | Verdict |
 |---|---|
 | A second drain refuses viewers | [Fixed](../bugs/two_drains_hide_boxes.md) |
-| `purge` cannot be repeated until it exits with 0 | True, and [a cost](../bugs/silent_server_lacks_revocation.md) |
+| `purge` cannot be repeated until it exits with 0 | True, and [open](../bugs/silent_server_lacks_revocation.md) |
 | Twins lend at two shards when their first returns; a member whose round trip is over 250 ms loses its place | Not tried. Both belong to what is [left open](../bugs/twin_boxes_lose_credit.md). |
 | `status` fails throughout the restarts for a new admin token | True, as it was with a token made by hand: follow each server's `/health` |
 | A backup lifts the ceiling before its file is saved | True by reading. The command then fails, and has to be repeated. |

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command that exits with 0 is in force on every server, or names those where it is not. */
 @Timeout(180)
@@ -135,6 +136,16 @@ class InForceTest {
             assertThat(outcome.err()).contains("is stored, but not in force", "origin-0");
         }
         assertThat(run("revoke --undo --box " + box).status()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "control keeps no name of a purged title", withExceptions = AssertionError.class)
+    void aPurgeThatASilentServerFailedPassesWhenItIsRepeated() throws IOException {
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "twice"));
+        run("purge --title twice");
+        cluster.followAll(running);
+
+        assertThat(run("purge --title twice").status()).isZero();
     }
 
     @Test
