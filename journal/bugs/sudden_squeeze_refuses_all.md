@@ -1,11 +1,11 @@
 # A sudden squeeze on a shared link refused nearly everything
 
-**Partly fixed. Found by** `OverloadTest`; see [backing off](../backing-off.md).
+**Open: a fix was made, and undone. Found by** `OverloadTest`; see [backing off](../backing-off.md).
 
 **Cause.** A home took only replies as evidence of a jam, and those come last. Counting the link's packets by kind, in the squeeze's third second greetings had risen from 81 a second to 2,578, and asks from 6 to 428, on a link of 3,400.
 Each home had given up two boxes, doubted the rest, and was looking for more on the top rung.
 
-**Fix.** Boxes and shards seldom fail together. If an ask is overdue, and nothing at all has come since the home doubted its boxes, the way is blocked. That is a jam once it has lasted 0.3 s, or if another source falls silent within 4 s.
+**The try, 16e70021.** Boxes and shards seldom fail together. If an ask is overdue, and nothing at all has come since the home doubted its boxes, the way is blocked. That is a jam once it has lasted 0.3 s, or if another source falls silent within 4 s.
 
 That alone failed an older test: at 1.2 times behind 2 s, homes relapsed, and 14% were refused after the first 12 s, for none. Three nearby loads showed that it was no chance. Lists that homes had asked for
 before the jam arrived seconds later, and each cost ten greetings. So in a jam, a pool with two boxes that answer, have the segment and have not been full now ignores new grants.
@@ -15,7 +15,7 @@ Refused in the first 12 s, in percent:
 | Demand over capacity | 1.2 | 2 | 3 |
 |---|--:|--:|--:|
 | The excess | 17 | 50 | 67 |
-| A queue of 50 ms: before, now | 17, 11 | 50, 23 | 79, 46 |
+| A queue of 50 ms: without it, with it | 17, 11 | 50, 23 | 79, 46 |
 | 250 ms | 27, 20 | 51, 33 | 78, 59 |
 | 2 s | 49, 39 | 76, 54 | 100, 100 |
 
@@ -28,8 +28,11 @@ At twice capacity, the first rule alone gives 25, 33 and 64.
 | Bidding at the doubted boxes without waiting for them | 89%, since bids cost more than greetings |
 | In a jam, also blaming no box for unanswered greetings | 48 to 51%, and 60% at 2.2 times. That would have passed the test only by chance. |
 
-**Still open.** Behind a queue of 2 s, a round trip takes a request's whole time. The queue fills in the first 2 s, in which most homes have sent nothing and cannot know, and all that start in the first 4 s are lost.
+**Why it was undone.** A change that is made only to refuse less may not refuse more on a published scenario. With the second rule `metro-premiere` refused 0.7 per 100,000, and without it 0.2. That is a few requests on one seed, and may
+be chance; no other seed was run. The first rule cannot stay alone. Three narrower forms of the second were tried. One, for a queue of 210 ms or a bid that had outlasted its patience, gave 0.4 there. The others, for a measured
+queue of 210 ms or of 1 s, failed `homesHoldBackWhenOnlyTransfersAreHeldUp` at 1.2 times behind 2 s. That case is fragile: at e04b115a too, one of four loads from 1.19 to 1.22 times relapses, and exceeds the limit.
+The next step is to run 16e70021 on several seeds of `metro-premiere`.
 
-**Cost.** A home whose own line drops out for a moment takes the lowest rung for about 4 s. The sweeps are in [worlds_collapse](worlds_collapse.md).
+**What no try mended.** Behind a queue of 2 s, a round trip takes a request's whole time. The queue fills in the first 2 s, in which most homes have sent nothing and cannot know, and all that start in the first 4 s are lost.
 
-**Tests.** `OverloadTest.behindAShortQueueEvenTheFirstSecondsRefuseNoMoreThanTheExcess`, written after the fix and then seen to fail without it. `theFirstSecondsOfASqueezeRefuseNoMoreThanTheExcess` is still expected to fail.
+**Test.** `OverloadTest.theFirstSecondsOfASqueezeRefuseNoMoreThanTheExcess`, which is expected to fail.

@@ -30,13 +30,13 @@ What is left is mostly there before the surge, when this world refuses about 5,0
 ## A cold fleet of slow boxes: world 70252
 
 It refused 71,550. Its boxes need 25 s to pass on one segment, so viewers got almost nothing from them, and the cap is about what viewers need. Copies took half of it, over 4 GB for a catalogue of 1.1 GB: the origin forgot each
-segment after a minute, and sent it as a first copy again. It now remembers for ten minutes, or for one if it counts over 65,536 segments. With [the fix for lone viewers' copies](cold_copies_crowd_out_viewers.md) that gives 40,073; the two were not run apart.
+segment after a minute, and sent it as a first copy again. It now remembers for ten minutes, or for one if it counts over 65,536 segments. With [the fix for lone viewers' copies](cold_copies_crowd_out_viewers.md) that gives 40,073, and with a memory of one minute 65,860.
 
 **Still open.** A viewer would need four boxes at once for each segment, and copies cannot make those in time.
 
 ## The sweeps
 
-These are of all the changes together, with those for [dead](dead_origin_refused_late.md) and [stalled](hiccup_turns_to_refilling_origin.md) origins and [the sudden squeeze](sudden_squeeze_refuses_all.md). Every run kept the five promises.
+These are of all the changes together, with those for [dead](dead_origin_refused_late.md) and [stalled](hiccup_turns_to_refilling_origin.md) origins and the first rule of a try at [the sudden squeeze](sudden_squeeze_refuses_all.md), which was later undone. They were not repeated without it. Every run kept the five promises.
 
 | | Before | Now |
 |---|--:|--:|

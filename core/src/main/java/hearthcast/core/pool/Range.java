@@ -188,9 +188,6 @@ final class Range implements Transfer.Listener {
             measured = more > 0;
         }
         bytes += more;
-        if (more > 0) {
-            home.onHeard();
-        }
         home.line.onReceived(more, rate);
         sampledUs = nowUs;
         progressUs = more > 0 ? nowUs : progressUs;

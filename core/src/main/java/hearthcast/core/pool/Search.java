@@ -305,7 +305,6 @@ final class Search {
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
         home.alarm.strain.onFailed(nowUs);
-        home.onAskOverdue();
         congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > 1 || !pool.reel.isLive() || crowd) {
@@ -328,7 +327,6 @@ final class Search {
             return;
         }
         long now = home.nowUs();
-        home.onHeard();
         if (undecidedUs != Times.NEVER) {
             home.link.witness().decided(now - undecidedUs);
             undecidedUs = Times.NEVER;
