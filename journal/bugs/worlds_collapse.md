@@ -9,7 +9,7 @@ It refused 23,307, three fifths of that on the surge's title. Tracing each refus
 1. **Copies lost every slot to viewers.** After 20 s most still had no segment. The rule that puts a rare segment's copy first applied only to boxes without shelves. It now applies to all.
 2. **About half of the copies went to 4 Mbps boxes,** which took a viewer's share of 2.5 Mbps and gave little more back. Past the first four, a warm fleet's hot copy now needs a box of three times the rate.
 3. **A restarted shard ordered nothing** while its boxes came back, though the crowd was there. A crowd of 20 no longer waits for that.
-4. **Half of the holders' slot time carried 4% of the bytes.** Viewers and copies crawled over the full link between regions, at the highest rank. A home now leaves that link alone for 8 s when other regions' boxes give under half the rung's rate and under 15% of what they advertise.
+4. **Half of the holders' slot time carried 4% of the bytes.** Viewers and copies crawled over the full link between regions, at the highest rank. A home now leaves that link alone for 8 s when three of other regions' boxes in a row give under half the rung's rate and under 15% of what they advertise.
 
 None applies to a ladder whose lowest rung is cheap. The ablation was run on a draft with switches, in which 3 and 4 did. Runs that differ in a trifle differ by about 1,000.
 
@@ -21,7 +21,8 @@ None applies to a ladder whose lowest rung is cheap. The ablation was run on a d
 | 2 and 3 | 20,083 |
 | 2, 3 and 4 | 19,947 |
 | 1, 2 and 3, with that rule | 16,231 |
-| **All four, as committed** | **9,397** |
+| All four | 9,397 |
+| **All four, once [one slow box is no full link](one_slow_far_box_shuts_region.md)** | **12,120** |
 
 Dropped, for no clear gain: keeping an empty copy from being ranked as unused (that rule: 10,148); putting a crowd's copies first however many hold the segment (11,983); and sending more copies first from the origin when many viewers come to it (8,426).
 
@@ -51,6 +52,8 @@ These are of all the changes together, with those for [dead](dead_origin_refused
 | World 2392 | 0 | 0 |
 | World 70198 | 2,666 | 2,613 |
 | World 2040 | 49 | **341** |
+
+World 2040's loss is open. It refuses 12 without the surge's change 2, 207 without change 1, and 268 with the origin's old memory, so change 2 is the likely cause: no 2 Mbps box can meet it.
 
 Five of the 127 refuse less, and four more: 500036 (2,230 to 3,236, under a bound of 5,324), 500117 (8,947 to 9,163, under 9,880), 500059 (1,276 to 1,351) and 500013 (1,569 to 1,573).
 Five of the 127 had been run with drafts, so they are not wholly fresh. The reference scenarios, which are far larger, were not run.

@@ -169,7 +169,7 @@ final class Link {
     void onSpeed(double measured, long nowUs) {
         boolean isFirst = measuredUs == Times.LONG_AGO;
         if (far) {
-            home.neighbours.onFarSpeed(measured, measured / advertisedBytesPerS, nowUs);
+            home.neighbours.onFarSpeed(grant.box(), measured, measured / advertisedBytesPerS, nowUs);
         } else if (isFirst) {
             home.neighbours.onFirstSpeed(measured / advertisedBytesPerS);
         }

@@ -1,6 +1,8 @@
 package hearthcast.core.pool;
 
 import hearthcast.protocol.Times;
+import java.util.HashSet;
+import java.util.Set;
 
 /** What a home has learned about boxes in general, and expects of one that it has not tried. */
 final class Neighbours {
@@ -12,14 +14,16 @@ final class Neighbours {
     /** How long a measured speed stands before its box gets another try. */
     static final long SPEED_VALID_US = 8_000_000;
 
-    /** The link from other regions is full while none of their boxes gives this share of its advertised speed. */
+    /** The link from other regions is full once so many of their boxes in a row give under this share of their advertised speed. */
+    private static final int FULL_LINK_BOXES = 3;
+
     private static final double FULL_LINK_SHARE = 0.15;
 
+    private final Set<Long> slowFarBoxes = new HashSet<>(0);
     private long roundTripUs = 80_000;
     private boolean timed;
     private double realShare = 1;
     private double farBytesPerS;
-    private double farShare;
     private long farUs = Times.LONG_AGO;
 
     long roundTripUs() {
@@ -46,16 +50,19 @@ final class Neighbours {
     }
 
     /** Boxes of other regions share one link, and so one speed. */
-    void onFarSpeed(double bytesPerS, double shareOfAdvertised, long nowUs) {
-        double kept = nowUs - farUs > SPEED_VALID_US ? 0 : 0.9;
-        farBytesPerS = Math.max(bytesPerS, kept * farBytesPerS);
-        farShare = Math.max(shareOfAdvertised, kept * farShare);
+    void onFarSpeed(long box, double bytesPerS, double shareOfAdvertised, long nowUs) {
+        farBytesPerS = nowUs - farUs > SPEED_VALID_US ? bytesPerS : Math.max(bytesPerS, 0.9 * farBytesPerS);
         farUs = nowUs;
+        if (shareOfAdvertised >= FULL_LINK_SHARE) {
+            slowFarBoxes.clear();
+        } else if (!isLinkFull()) {
+            slowFarBoxes.add(box);
+        }
     }
 
     /** Whether it was the link that held other regions' boxes back, when they were last used. */
     boolean isLinkFull() {
-        return farShare < FULL_LINK_SHARE;
+        return slowFarBoxes.size() >= FULL_LINK_BOXES;
     }
 
     /** Unlimited unless it was measured within this time. */

@@ -1,0 +1,21 @@
+package hearthcast.core.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class NeighboursTest {
+    private final Neighbours neighbours = new Neighbours();
+
+    @Test
+    void onlySeveralSlowBoxesInARowShowAFullLink() {
+        for (long box : new long[] {1, 1, 1, 2, 1, 2}) {
+            neighbours.onFarSpeed(box, 60_000, 0.01, 0);
+            assertThat(neighbours.isLinkFull()).isFalse();
+        }
+        neighbours.onFarSpeed(3, 60_000, 0.01, 0);
+        assertThat(neighbours.isLinkFull()).isTrue();
+        neighbours.onFarSpeed(4, 3_000_000, 0.5, 0);
+        assertThat(neighbours.isLinkFull()).isFalse();
+    }
+}

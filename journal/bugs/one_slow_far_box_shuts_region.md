@@ -1,0 +1,13 @@
+# One slow box in another region made a home refuse, while the others had room
+
+**Found by** a model tester of the fixes. It came from [the fix for surges](worlds_collapse.md), and was never released.
+
+**How it showed.** With no boxes at home and no origin, 8 of 136 requests were refused when one of another region's five boxes was slow.
+
+**Cause.** One slow reading counted as a full link. The home then passed over all of that region's boxes for 8 s, so no quicker one could correct it.
+
+**Fix.** The link is full only once three different boxes in a row have been slow.
+
+**Cost.** World 2683 refuses 12,120 per 100,000, for 9,397.
+
+**Test.** `NeighboursTest`, written with the fix. The case held; its control was not run.
