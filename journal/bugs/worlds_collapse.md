@@ -58,6 +58,9 @@ World 2040's loss is open. It refuses 12 without the surge's change 2, 207 witho
 Five of the 127 refuse less, and four more: 500036 (2,230 to 3,236, under a bound of 5,324), 500117 (8,947 to 9,163, under 9,880), 500059 (1,276 to 1,351) and 500013 (1,569 to 1,573).
 Five of the 127 had been run with drafts, so they are not wholly fresh. The reference scenarios, which are far larger, were not run.
 
+At 5ca0fb0b, which also has the fixes to recovery, worlds 600001 to 600070 were wholly fresh. In the 61 that ran, the mean refused fell from 305 to 223, and the mean downgraded rose by about 1%. Five refuse less, and three
+more, by at most 59. `village`, `town-blackout`, `homes-outage` and `opening-night` still refuse nothing there.
+
 **Tests.** `SearchTest.aSurgeOnATitleWithOneRungDoesNotCollapse`, whose world is 2683, and `OriginTest.aSegmentThatIsSlowToSpreadDoesNotBecomeAFirstCopyEveryMinute`.
 Both were written after the fixes. The second was then seen to fail without them, and the first has its limit between the world's two figures.
 `SearchTest.twoOrdinaryWorldsMeetTheMarks` is still expected to fail. Its world 9 loses 60% of its boxes, and with them every holder of some runs, under a cap of 16 viewers' worth.
