@@ -3,7 +3,7 @@ With `control`, the schedules are those of other seeds."""
 
 from rig import *
 
-for seed in (1, 2) if "control" in sys.argv else (910533, 930772):
+for seed in (1, 2) if "control" in sys.argv else (910533, 910719, 930772):
     run = subprocess.run([HC, "sim", "--random", "1", "--seed", str(seed), "--out", W / str(seed)], capture_output=True, text=True)
     said = run.stdout + run.stderr
     late = [line for line in said.splitlines() if "did not return" in line]

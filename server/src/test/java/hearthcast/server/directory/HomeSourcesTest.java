@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +80,7 @@ class HomeSourcesTest {
     }
 
     @Test
+    @Tag("real-time")
     void aLookUpDoesNotWaitForControlsSilentHosts() throws Exception {
         cacheFirstDirectory();
         offer(running.add(scheduler(spec, 0)), signed(spec, 1, "old"), 60_000);
