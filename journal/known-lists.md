@@ -80,7 +80,7 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | 22 | An `EVENT` index grows | **Fixed** | [Its entry](bugs/event_index_grows.md) | |
 | 23 | A source trickles | **Fixed** | [Its entry](bugs/known_trickle_holds_publish.md) | |
 | 24 | Drills refuse on two shared cores | **Not a broken promise** | No line promises a drill's figures on a saturated machine, and the five promises held there. See [weak tests](weak-tests.md), 21. | |
-| 25 | A bare Linux router hides a home for 35 s | **Open** | [Unchanged](awkward-lines.md#a-bare-linux-router), with one origin and one region. F4 gives a box 25 s after its port changes. † | None |
+| 25 | A bare Linux router hides a home for 35 s | **Open** | [Unchanged](awkward-lines.md#a-bare-linux-router), with one origin and one region. X15 covers it, and F4 gives a changed port 25 s. † | None |
 
 ### Security
 
@@ -173,12 +173,12 @@ These and the contradictions end the list of promises. All are from reading.
 | a2 | A frozen viewer; a starved gateway | Still so (manual 12, hang 1). `check` excuses only the freeze itself. |
 | a3 | A long range is dropped | Still so, and a known issue (manual 21) |
 | a4 | Suspension; twins; grants are not bounded | Suspension is covered. Twins are, at one scheduler (manual 8). A grant still holds no slot, and leases stay bounded. |
-| a5 | Old disks, `recover`, restores and replays | Credit is lost only where no disk or file has it. A replay is paid twice only after `--accept-replays` (manual 3 and 5). Lost data 2 is the exception. |
+| a5 | Old disks, `recover`, restores and replays | These lose credit only where no disk or file in reach has it. A replay is paid twice only after `--accept-replays` (manual 3 and 5). Lost data 2 is the exception. |
 | a6 | What the cap leaves out | Headers and retransmissions are counted. The rest is still so (manual 9). |
 | a7 | 30 ms only at p99.9 | Still so (hang 17) |
 | a8 | Nothing ran at full scale | Still so (manual 31 and 38) |
 | a9 | The predictor names no box | Still so. It does rank them, which is what B11 asks. |
-| a10 | No hedging in a jam or strain | Still so, on purpose: [hedges feed an overload](backing-off.md). |
+| a10 | No hedging in a jam or strain | Still so, on purpose: a hedge would [add to the load](../docs/architecture.md). |
 | a11 | Worlds refuse too much; a home without UDP | One world in sixteen, and a known issue (hang 3). Such a home still has only the fallback. |
 
 ## Where pages contradicted each other

@@ -1,7 +1,8 @@
 # Leads
 
 Suspicions that model testers had no time to show on real processes. Each is from reading, unless it says that it was seen.
-They stand here as they were reported. What became of each is in [`leads/`](leads), by area; those of the last three sections have no verdict yet.
+They stand here as they were reported. What became of each is in [`leads/`](leads), by area, but for those of [the last section](#without-a-verdict).
+Some verdicts are "not tried". In the three sections before that one, only the stalled homes' headers are.
 
 ## The core under faults, at 32fec20
 
@@ -100,6 +101,10 @@ A checker of another model tester ran on seeds 801 to 805 at 4365a818, at loads 
 It judged 19,635 bodies, 39,234 transfers, 120,380 seconds of egress and every balance, and those promises held. 23 of 19,039 fetches were up to 0.35 s late.
 A plain timer beside them was nearly as often late, but the worst came in a JVM's first seconds, and still need a quiet machine.
 
+A third model tester ran that checker on seeds 1401 to 1403 at e04b115a, at loads of 105 to 314, and added hung, dead, full, failing and slow disks and starved processors. It judged 11,059 fetches and 5,869 requests to gateways.
+The cap peaked at 98.1% in whole packets, the ledger matched the boxes' journals, and service recovered. One alarm about a command was the checker's own race. The other rules held, but for deadlines:
+26 fetches were up to 0.46 s later than their process is known to have stood still, nearly all with deadlines under 0.35 s. That is not cleared. The rule on true reasons excuses `UNAVAILABLE` near any fault of an origin.
+
 ## The later fixes to publishing
 
 - Files named as `jam-session-video=400000-1.ts` pass for tokens and are renamed, with a notice. They play, but lose the fallback. Seen once.
@@ -120,3 +125,36 @@ A plain timer beside them was nearly as often late, but the worst came in a JVM'
 - `Fetch.isBack` lets an abandoned top rung go first while the line's rate is unknown. It needs a real player in mid-stream.
 - A look-up takes a stale scheduler's word after 0.5 s of searching, and may be 404 for a title that exists.
 - A box whose own calendar is weeks behind, and is then set right, also gets a second allowance. Seen once.
+
+## Without a verdict
+
+From the last six testers, at e04b115a and on the fixes since.
+
+### The core and the home
+
+- **Seen once:** with control silent and one scheduler killed, look-ups were 503 for up to 6.6 s, though the other was up. While a search runs, `HomeDirectory.refresh` asks only the last that answered.
+- **Seen once:** with control and one scheduler paused, homes finished 50 look-ups of unknown names where e04b115a's finished 72.
+- **Seen:** five fetches were `UNAVAILABLE` within 20 s of a fault of one origin's disk. Two were probably [standing back](bugs/standing_back_refuses_viewers.md); three live ones were not traced. A moved origin without a share gave that reason too.
+- A transfer that an origin cuts off or sheds before its first byte counts as shut, so the cap's refusal may say `UNAVAILABLE`. 150 tries did not show it.
+- A home may not wait out an origin's stall: if it is the second with nothing in between, if its pass still tells of an old silence, or if its shard is cut off from that origin.
+- `Front.isLost` forgets an epoch only while control is unheard, so two short windows a minute apart could expire honest receipts.
+- `Allowance` times a stuck write by the calendar, so a jump back hides it.
+- **Seen, not cleared:** [the change for short buffers](bugs/household_loses_its_line.md) may have made real boxes worse.
+
+### Players and publishing
+
+- **Seen once:** with no scheduler, Shaka stood still for 5 s on live DASH before it went on at the fallback. `hearthcast-live/` names are never redirected.
+- **Seen once:** GStreamer's live `dashsink` channels had not ended 25 s after their packager, which may write no final MPD.
+- **Seen once:** a player that had followed edition 1 into 2 got lower numbers for its end once edition 3 began (`OpenTitles.isLeftBehind`).
+- **Seen once:** after the cap fell to 0.1 Mbps, a live ladder's fallback was offered for 2 to 3 s more, and Shaka sent it one request.
+- A key that changes under its name, or a full window, may renumber discontinuities. Lowering `--share-percent`, or a publisher's outage just longer than the window, may meet [the fallback's other numbers](bugs/fallback_has_other_numbers.md).
+- With a fallback and no scheduler, `LocalFirst` gives up after 0.2 s even on a file that cannot be redirected.
+- `DashPackage.dropRepeats` compares only neighbours, so a segment that an ad splits may reach the library twice.
+- The rest of a grown file is dropped if the next segment is a range that starts past 0. A library viewer that changes rung misses it, or gets another rung's.
+
+### The operator's tools
+
+- **Seen in two of three runs:** the `apply` that ends a restore on new hosts exited with 1, for an origin's older directory. A repeat passed. With every server on new hosts, control probably never resumes by itself.
+- **Seen once:** a twin that was copied from a running box sent its receipts again, and 17 expired. They had probably been paid.
+- A repeated `init` without `--config` finishes a complete draft, but exits with 2. `init` also refuses an empty `data/`, such as a mount point.
+- **Seen:** the archive is still named 0.3.0, so unpacking it beside the old one overwrites that.

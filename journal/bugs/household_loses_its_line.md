@@ -1,0 +1,12 @@
+# Behind 5 ms of buffer, a busy box takes too much of the household's line (open)
+
+**Found by** [the entry on awkward lines](../awkward-lines.md), and measured again once [the trial's load was restored](../weak-tests.md).
+
+**How it shows.** In `tools/homes/run short-queues`, at e04b115a on a calm machine, the household's own upload kept 56% of what it gets alone, against 80. Behind 10 ms it kept 93%, and behind CoDel 91%.
+
+**Cause.** Probably the room that a box leaves for jitter, which is longer than such a buffer. That was shown only in virtual time.
+
+**Tries.** They are in [jitter_hides_short_buffer](jitter_hides_short_buffer.md). The one that was kept, c76284c0, has not been measured on a calm machine, and **may be worse on real boxes.**
+At a load of 160 a model tester saw the household keep 22%, with goodput of 55 to 63%, where e04b115a met every mark as the load fell from 175 to 70. A calmer run of the new build had goodput of 84 to 87%, and was stopped before the household's figures.
+
+**Test.** `tools/known-issues/cases/household_loses_its_line.py`, which is expected to fail.
