@@ -46,7 +46,7 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | 6 | A live seam repeats a time | **Not a broken promise** | O30 and O32 promise a discontinuity and no reload, and nothing of the times or the window [at a seam](live-numbering.md). No real HLS player was tried across this one. † | |
 | 7 | ffmpeg plays half of an xlink source | **Not a broken promise** | Remote periods are published in place, and their files served: `CdnTest.remoteElementsArePublishedInTheirPlace...`. O10 promises no more. The ffmpeg case was not run again, or traced. † | |
 | 8 | A stale server answers | **Not a broken promise** | F13 and S12 say so. Homes [now leave it](bugs/stale_scheduler_hides_rotation.md). | |
-| 9 | Commands pass while a server is silent | **Open** | [Fixed](bugs/silent_server_lacks_revocation.md) for `revoke` and `purge`. `apply`, and `set` of anything but a lower cap, still name a silent server and exit with 0. C1 allows that, and C3 does not. † | None |
+| 9 | Commands pass while a server is silent | **Open** | [Fixed](bugs/silent_server_lacks_revocation.md) for `revoke` and `purge`. `apply`, and `set` of anything but a lower cap, still name a silent server and exit with 0. C1 allows that, and C3 does not. A repeated `purge` is a known issue of its own. † | None |
 | 10 | On-demand pieces have no CRC | **Not a broken promise** | Each has passed its signed hash, which is all that B1 and G2 ask. † | |
 | 11 | Unpublishing takes five minutes | **Not a broken promise** | C19 allows it. New titles and channels [are followed at once](bugs/new_channel_gets_no_relays.md). † | |
 | 12 | A box is named for what it lacks | **Not a broken promise** | It turns the lease away, and the viewer takes another source, as B9 and F2 allow. Not seen on these cores. † | |
@@ -59,7 +59,7 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | 1 | A starved gateway answers late | **Open** | [Narrowed](bugs/starved_box_answers_late.md) (B2, G9). It held on a calm machine. | A gateway is silent for over 7 s |
 | 2 | A full region keeps refusing | **Open** | [An eighth of it refuses nothing](bugs/region_keeps_refusing.md). The whole was not run again, or explained (B6, F21). | None |
 | 3 | Worlds with a dear lowest rung collapse | **Open** | [World 70252 refuses 40,073](bugs/worlds_collapse.md), for 71,550 (B6). | One simulated world in sixteen |
-| 4 | A surge on one rung collapses | **Open** | [World 2683 refuses 9,397](bugs/worlds_collapse.md), for 23,307, and 179 nothing (B6). | One simulated world in sixteen |
+| 4 | A surge on one rung collapses | **Open** | [World 2683 refuses 12,120](bugs/worlds_collapse.md), for 23,307, and 179 nothing (B6). | One simulated world in sixteen |
 | 5 | A takeover freezes a channel | **Open** | The 12.5 s are [fixed](bugs/takeover_waits_for_old_leader.md), and O32 excludes a side that is cut off. Origins that crash in turn cost 5.7 s on a calm machine, but 11 s on a busy one, against 8 (O32). | None |
 | 6 | An export was left running | **Fixed** | [It was the audit's own](bugs/known_export_left_running.md). | |
 | 7 | Refusals outlast a partition | **Open** | [One cause is fixed](bugs/refusals_outlast_partition.md). The drill was not repeated, and a home that stays strained may still be refused (F21). | None |
