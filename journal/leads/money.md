@@ -69,7 +69,7 @@ Each is a model tester's suspicion. A verdict is from reading unless it names a 
 | Under a small share, stalled homes turn much of the cap into headers | Not tried. They are charged, so it would cost content and not the cap. |
 | A closed socket's retransmissions are never charged | True, and [known](../bugs/cap_leaves_out_headers.md): the kernel reports nothing for a closed socket |
 | A ledger replica writes `directory.json` into a folder that is not its own | No broken promise: that file is a signed cache, which its owner ignores and fetches again |
-| A home that changed key on a full disk, and restarts after `--retire`, has only the old one | No fix is possible: nothing that outlasts the restart could hold the new key |
+| A home that changed key on a full disk, and restarts after `--retire`, has only the old one | Judged unfixable at first, wrongly: the old file has room for the new key. Fixed; see [the home's leads](home.md). |
 
 ## The operator's tools, at e04b115a
 
