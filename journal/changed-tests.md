@@ -110,3 +110,40 @@ The new tests were read for what could fail by chance.
 | `LiveFieldTest.aRepresentationWhoseSegmentHangs...` | It gives a second request 300 ms, and now has to pass, so it is tagged `real-time`. The limit is the same. |
 | `LiveTimelineTest.aWindowThatNeverSlides...` | It opens 250 connections at once to a server that queued 50. The rest would be tried again after 1 s and 3 s, against the publisher's waits of 2 s and 3 s. `Cdn` now queues 1,024. |
 | `LiveAdsTest.anAdWhoseMapOrKey...` | Its forbidden host was a port that the test did not own. It is now a second `Cdn`, which must be asked nothing. |
+
+## From 7e5e1295 on
+
+A third model, which wrote none of the changes, read every test and tool that lost or altered a line up to 6f24fa88, and ran none. No limit or deadline of a fault test
+became looser. One case lost a seed, which was put back. One test that was expected to fail passes with another story.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `ControlStateTest.aSecondRestoreStartsAboveALargeLibrary...` | **Another story;** as strict with a new test | Only its second restore is blind now, and it must skip 200,000 ids, not 10,000. With both blind, the first may no longer give out 10,000 ids in ten minutes, which `aBlindRestoreGivesOutNoId...` requires. [What stays open](bugs/title_id_used_twice.md) has a test that is expected to fail. |
+| `ControlStateTest`, the others | As strict | They say whether a restore is blind. The assertions are the same. |
+| `RolesTest.aBoxWhoseDiskIsTooFull...` | Was wrong; as strict | Its full disk was a folder in the way, for which [the cache must now stay](bugs/read_only_disk_loses_cache.md). It gets a real ENOSPC, and so runs only on Linux. |
+| `AdminServerTest.whatACommandShowsOneServer...` | Stricter | It must pass now. With no header to show, it proves little by itself, so a new test tries the certificate and the stored hashes. |
+| `LiveCdnTest.soHasTheTrackOfARung...` | Stricter | It must pass now, and has two more assertions. |
+| `OriginOutageTest.aRequestWaitsForAnOriginThatIsRestarting` | Stricter | Shards now lose the origin too, for the same 12 s. |
+| `MonitoringTest.theDemoStartsWithATinyCap...` | Was wrong; as strict | It required `purge` to succeed [while the origin was dead](bugs/silent_server_lacks_revocation.md). The purge must now be reported as stored, and what follows is the same. |
+| `InForceTest.onlyAnIdThatWasGivenOut...` | As strict | It starts the servers that `revoke` now needs. A new test has them silent. |
+| `OriginsTest.aTitleInPlaceKeepsItsEdition...` | As strict | It takes a new client after an origin's restart. So it no longer shows that the old client finds that origin again, which it never asserted. |
+| `OverloadTest` | Unchanged | A test of short queues came and went with [a fix that was undone](bugs/sudden_squeeze_refuses_all.md). The one that is expected to fail is as it was. |
+| `ShownMpdTest.theWindowStaysDeep...`, first form never released | As strict | The period ends at 29.5 s, not 30, [as the fix now has it](bugs/long_outage_freezes_dashjs.md). The comparison is still exact. |
+| `DirectorySyncTest`, `HomeSourcesTest`, `ShownMpdTest`, `OriginsTest`, `TwoOrigins`, `ScriptedTransport` | As strict | Set-up only. |
+| `tools/known-issues`, top_rung_returns_late | A seed was replaced; put back | 930772 took the place of 910719, which is fixed. It now runs both, beside 910533. While the others fail, its exit status cannot show that 910719 has come back. |
+| `tools/known-issues`, removed cases | Fixed | Each fix has a JUnit test. The support files went with their last users. |
+
+| Adapted case | Verdict | Reason |
+|---|---|---|
+| lagging_calendar_resets_limit | **Other timing;** as strict | The month turns after 100 s, not 30, so that a busy machine starts the box in time. The lag, the load and the limit are the same. Its form for the box's own calendar kills the box, where the original stopped it, and starts it before the turn. |
+| moved_origins_freeze_live | As strict | It gives `--stopped`, which every move of an origin needs. |
+| moved_origin_gets_no_share | As strict | It no longer waits for the moved origin to be healthy, since one without a share now says that it is not. Its check is the same. |
+| first_build_period_writes_off_new_group | As strict | If `reconcile` asks whether the period was closed after the backup, it gives the true answer. Its checks are the same. |
+
+token_upgrade is no adaptation: it is a shorter script with the name of a tester's, and does not stand in for that one. Six others have no original to compare with.
+
+The tests that were added since e04b115a were read for what could fail by chance.
+
+| Test | Change |
+|---|---|
+| `HomeSourcesTest.aLookUpDoesNotWaitForControlsSilentHosts` | It has 3 s, of which up to half are fixed waits, so it is tagged `real-time`. The limit is the same. |

@@ -144,3 +144,36 @@ that has just started, which neither commit holds.
 
 These runs do not show what the `getsockopt` itself costs. That needs e3c1f550 against its parent, with more and longer runs. Nor do they cover small files, overload or a real
 network: loopback's packets are large, so its headers take about 0.1% of the cap, and an MTU of 1,500 would take more.
+
+## The fixes since e04b115a
+
+These change how a scheduler picks an origin, takes a box in and orders copies. It may now decide about 9% fewer requests a CPU-second, which three runs do not settle,
+and it allocates about 23% more for each.
+
+*Before* is e04b115a and *after* is 6c37ea7b. The method is as above, on a fresh 32-core AMD EPYC virtual machine.
+
+```sh
+./hearthcast bench placement --mix homes --rate 30000 --cold --seconds 45
+```
+
+That is one shard, 152,728 boxes and 1,350,000 requests. The size and `--cold` were chosen to save time.
+
+| Run | Requests per CPU-second | Scheduler's cores | Bytes allocated a request | p50, ms | p99, ms | p99.9, ms | Asks a second | Repeated asks | All CPU, s | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before 1 | 121,293 | 0.247 | 117 | 1.45 | 3.7 | 8.4 | 2,515 | 977 | 321 | 1.6 |
+| After 1 | 106,719 | 0.281 | 142 | 1.51 | 3.4 | 4.9 | 2,511 | 935 | 316 | 5.3 |
+| Before 2 | 111,294 | 0.270 | 116 | 1.48 | 3.2 | 4.8 | 2,506 | 894 | 309 | 4.8 |
+| After 2 | 110,294 | 0.272 | 147 | 1.48 | 3.3 | 4.8 | 2,506 | 882 | 313 | 2.0 |
+| Before 3 | 124,080 | 0.242 | 117 | 1.45 | 3.2 | 4.7 | 2,507 | 900 | 299 | 0.8 |
+| After 3 | 115,187 | 0.260 | 144 | 1.47 | 3.3 | 4.8 | 2,509 | 966 | 294 | 0.3 |
+| Median before | 121,293 | 0.247 | 117 | 1.45 | 3.2 | 4.8 | 2,507 | 900 | 309 | 1.6 |
+| Median after | 110,294 | 0.272 | 144 | 1.48 | 3.3 | 4.8 | 2,509 | 935 | 313 | 2.0 |
+
+All six runs were held, with no request undecided, no datagram dropped and no grant wrong. They did equal work, within 1% in asks.
+
+- **CPU is probably higher.** The median is 9% fewer requests a CPU-second, just below the range before, and the pairs lost 12.0%, 0.9% and 7.2%. The slowest run of each commit
+  is the one that the host disturbed most, and the ranges overlap. The third pair was the least disturbed.
+- **Allocation is higher** in every pair, by 25 to 31 bytes a request. The cause was not traced.
+- **Latency** shows no difference beyond the spread.
+
+The shard used about a quarter of a core, and its load was scored before it was steady. So these runs say nothing of its highest rate, and cannot be compared with those above.
