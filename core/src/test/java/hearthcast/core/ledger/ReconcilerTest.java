@@ -150,6 +150,26 @@ class ReconcilerTest {
     }
 
     @Test
+    @ExpectedToFail(value = "that release marked no fork", withExceptions = AssertionError.class)
+    void aNewerBackupIsRefusedOrPaidAfterAnEarlierReleaseRestoredAnOlderOne() {
+        Accounts monday = EarlierRelease.founded();
+        claim(monday, 0);
+        Accounts tuesday = copy(monday);
+        claim(tuesday, 1);
+        Accounts latest = EarlierRelease.doubted(copy(monday), false);
+        apply(latest, EarlierRelease.reconciling(List.of(), Carried.UNKNOWN));
+        List.of(2, 3).forEach(lease -> claim(latest, lease));
+        long paid = latest.open().stream().mapToLong(Earned::receipts).sum();
+        apply(latest, EarlierRelease.closing("one"));
+
+        Accounts restored = copy(tuesday).doubted(true, false);
+        if (restored.standing().basis().history().isWithin(latest.history())) {
+            adopt(restored, latest, Carried.UNKNOWN);
+            assertThat(paid + close(restored, "two")).as("receipts paid").isEqualTo(4);
+        }
+    }
+
+    @Test
     void aRestoreOfAnEarlierReleaseIsFinishedWhetherOrNotItTookAWord() {
         for (boolean tookWord : List.of(false, true)) {
             Accounts accounts = EarlierRelease.founded();
