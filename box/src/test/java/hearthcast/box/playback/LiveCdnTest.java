@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live sources behind the habits of CDNs and ad servers. */
 class LiveCdnTest extends CdnStage {
@@ -277,6 +278,18 @@ class LiveCdnTest extends CdnStage {
         run(12);
 
         assertThat(track(0)).containsSequence("video 502", "\0", "video 504");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing says that the playlist is not of subtitles", withExceptions = AssertionError.class)
+    void anErrorTextIsNoSegmentOfALonePlaylistWhoseNamesHaveNoExtension() throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(window(0, WINDOW, "", n -> "" + n))
+                : ok(Long.parseLong(ask.name()) > 501 ? "Try again later" : media("video"));
+        start("/v.m3u8");
+        run(12);
+
+        assertThat(track(0)).noneMatch(segment -> segment.contains("Try again later"));
     }
 
     @Test

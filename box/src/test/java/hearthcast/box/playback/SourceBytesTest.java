@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each file of a title has the bytes that its source has, or the package is refused. */
 class SourceBytesTest extends PackageStage {
@@ -230,6 +231,34 @@ class SourceBytesTest extends PackageStage {
         publish(edition("/top.m3u8"));
 
         assertThat(played("s.m3u8")).containsExactly("00:01.000 --> 00:02.000\nHello", "");
+    }
+
+    @Test
+    @ExpectedToFail(value = "subtitles may be any text", withExceptions = AssertionError.class)
+    void anErrorTextIsNoSubtitles() {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "top.m3u8" -> master("v.m3u8") + "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"s.m3u8\"\n";
+                    case "v.m3u8" -> playlist("", "a.ts");
+                    case "s.m3u8" -> playlist("", "1.vtt");
+                    case "1.vtt" -> "Try again later";
+                    default -> media("video");
+                });
+
+        assertThatThrownBy(() -> publish(edition("/top.m3u8"))).isInstanceOf(BadInput.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a key may be any text", withExceptions = AssertionError.class)
+    void anErrorTextIsNoKey() {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "v.m3u8" -> playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", "a.ts");
+                    case "k.key" -> "The service is busy, so try again later";
+                    default -> media("video");
+                });
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).isInstanceOf(BadInput.class);
     }
 
     @Test
