@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A control that has been set back, among servers that have not. */
 @Timeout(180)
@@ -217,6 +218,31 @@ class RecallTest {
             assertThat(server.titleNamed("film").id()).isEqualTo(2);
         }
         eventually("it has its share", () -> back.originCapBytesPerS() == 1_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "emptied servers count among the most that it waits for",
+            withExceptions = AssertionError.class)
+    void aLoweredCapHoldsThroughARestoreWhileTheOnlyServerThatKeptItsDiskIsAway() throws Exception {
+        ControlBackup.save(control, backup);
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        for (Server server : dir.spec().servers()) {
+            if (server.role() == Role.SCHEDULER || (server.role() == Role.LEDGER && server.index() > 0)) {
+                beginEmpty(server);
+            }
+        }
+        DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
+
+        cluster.restoreControl(backup);
+        origin.awaitListed();
+
+        assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(1_000);
     }
 
     @Test
@@ -609,6 +635,14 @@ class RecallTest {
         assertThat(quorum.isMet(4, 6, 2 * hourNs)).isFalse();
         assertThat(quorum.isMet(4, 6, 3 * hourNs)).isTrue();
         assertThat(new Recall.Quorum().isMet(6, 6, 0)).isTrue();
+    }
+
+    private DirectorySync beginEmpty(Server server) throws IOException {
+        AdminServer admin = running.add(AdminServer.start(cluster.dir(), server));
+        Path disk = Files.createDirectory(temp.resolve(server.name()));
+        DirectorySync sync = running.add(DirectorySync.begin(cluster.dir(), server, disk, admin));
+        admin.ready();
+        return sync;
     }
 
     private void awaitProblem(Server server, String text) throws Exception {
