@@ -139,6 +139,21 @@ class InForceTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a silent server is only named", withExceptions = AssertionError.class)
+    void setAndApplyFailWhileAServerIsSilent() throws IOException {
+        ClusterDir own = running.add(new TestCluster(temp.resolve("silent"))).dir();
+        String folder = own.path().toString();
+
+        Program set = Program.hearthcast("set", "--peer-upload", "off", "--cluster", folder);
+        Files.writeString(
+                own.specFile(),
+                ClusterFile.write(own.spec().withCap(2 * own.spec().capBytesPerS())));
+        Program apply = Program.hearthcast("apply", "--cluster", folder);
+
+        assertThat(List.of(set, apply)).extracting(Program::status).containsExactly(1, 1);
+    }
+
+    @Test
     @ExpectedToFail(value = "control keeps no name of a purged title", withExceptions = AssertionError.class)
     void aPurgeThatASilentServerFailedPassesWhenItIsRepeated() throws IOException {
         cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "twice"));
