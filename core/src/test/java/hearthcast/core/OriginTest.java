@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Puppet.Bid;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.origin.OriginCounter;
 import hearthcast.protocol.auth.Pass;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whose tickets an origin takes up, when its cap is so small that one segment fills its queue. */
 class OriginTest {
@@ -186,6 +188,32 @@ class OriginTest {
             assertThat(holder.bidAtOrigin(segment, Rank.RESCUE).upload).isSameAs(Source.Upload.MISSING);
         }
         assertThat(bid(Need.READ_AHEAD, 0).isLeased()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "datagrams are not charged to the limiter", withExceptions = AssertionError.class)
+    void aFullCapIsKeptWhileAThousandBoxesStartAndAskForTheirAddresses() {
+        long cap = 100_000;
+        EgressLimiter limiter = new EgressLimiter(cap, stage.nowUs);
+        stage.start(Stage.ORIGIN, env -> new Origin(env, () -> Stage.KEYS, stage, limiter));
+        stage.sent.clear();
+        for (int serial = 100; serial < 1_100; serial++) {
+            stage.box(serial, 1);
+        }
+
+        long content = 0;
+        for (int ms = 0; ms < 1_000; ms++) {
+            stage.runMs(1);
+            content += limiter.take(cap, stage.nowUs);
+        }
+        long datagrams = stage.sent.stream()
+                .filter(datagram -> datagram.from() == Stage.ORIGIN)
+                .mapToLong(datagram -> datagram.bytes().length)
+                .sum();
+
+        assertThat(content + datagrams)
+                .as("%d of content, and datagrams", content)
+                .isLessThanOrEqualTo(cap);
     }
 
     private boolean beatsAPromise(Puppet liar) {

@@ -259,6 +259,18 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
+    @ExpectedToFail(value = "it cannot be told from a folder's own name", withExceptions = AssertionError.class)
+    void aTokenThatIsAWordInAFoldersNameIsHidden() throws Exception {
+        serve(playlist("", "opensesame/a.ts"));
+        var open = cdn.script;
+        cdn.script = ask ->
+                ask.name().equals("a.ts") && !ask.path().contains("/opensesame/") ? status(403) : open.apply(ask);
+        publish(edition("/film/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("opensesame");
+    }
+
+    @Test
     void theTopUrlsTokenGoesToNoOtherHostsMirror() throws Exception {
         try (Cdn mirror = new Cdn()) {
             String mpd = """

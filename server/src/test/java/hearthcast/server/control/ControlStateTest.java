@@ -431,6 +431,25 @@ class ControlStateTest {
     }
 
     @Test
+    @ExpectedToFail(value = "old disks pass for servers that know every id", withExceptions = AssertionError.class)
+    void aSecondRestoreAmongServersOnDisksFromBeforeTheFirstStartsAboveWhatWasPublishedSince() {
+        long backedUpMs = 1_800_000_000_000L;
+        ControlState.Image backup = state.toBackup(backedUpMs);
+        ControlState restored = ControlState.fromBackup(backup);
+        Losses losses = restored.losses();
+        // Both times every server answers with the backup's own directory, so neither restore is blind.
+        Skips first = new Skips(backup, losses, backedUpMs + 3_600_000, false, new Random(1));
+        apply(
+                restored,
+                0,
+                new Command.Resume(0, settings(), 9, first.nextTitle(), 1L << 33, List.of(), first.ceiling()));
+        apply(restored, 0, new Command.Allocate(10_000));
+
+        assertThat(new Skips(backup, losses, backedUpMs + 4_200_000, false, new Random(1)).nextTitle())
+                .isGreaterThanOrEqualTo(restored.nextTitle());
+    }
+
+    @Test
     void aWrongCalendarNeitherRepeatsIdsNorUsesThemUp() {
         ControlState.Image backup = state.toBackup(1_000);
         Random random = new Random(1);

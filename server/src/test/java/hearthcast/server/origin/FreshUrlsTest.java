@@ -5,6 +5,7 @@ import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.common.io.Json;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source signs every URL but the top's, and takes only its latest signature, which SIG stands for. */
 class FreshUrlsTest {
@@ -81,6 +83,18 @@ class FreshUrlsTest {
             assertThat(cdn.count("top")).isEqualTo(Math.min(expiry, 1));
             expire();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a file is found again only by its path", withExceptions = AssertionError.class)
+    void aSegmentIsReadThroughAnExpiryThoughItsSignatureIsInItsName() {
+        manifest = "#EXTM3U\n#EXTINF:2,\na-SIG.ts\n#EXT-X-ENDLIST\n";
+        content = _ -> media("video");
+        InPlaceTitle title = publish();
+        SourceLink link = title.links().getFirst();
+        expire();
+
+        assertThatCode(() -> read(title, link)).doesNotThrowAnyException();
     }
 
     @Test
