@@ -8,6 +8,7 @@ import hearthcast.server.publish.LiveChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the URLs that a live player has lead it later on. */
 class ChannelPlayerTest extends ChannelStage {
@@ -36,6 +37,31 @@ class ChannelPlayerTest extends ChannelStage {
 
         assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("a 300 2");
         assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("b 300 2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restarted gateway looks only at the edition of tuning in",
+            withExceptions = AssertionError.class)
+    void aPlayerThatFollowedATakeoverStaysWithItsEndThroughARestart() throws Exception {
+        running.remove(goOnAir());
+        String rung = lastUri("top.m3u8");
+
+        encoder = new ScriptedEncoder(folder.resolve("b"), "b");
+        encoder.ladder(HIGH, LOW);
+        goOnAir();
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        assertThat(cluster.text("tv/" + rung)).contains("ENDLIST");
+
+        encoder.restart("next", 60);
+        encoder.segment(2, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        cluster.publish(encoder.folder.resolve("top.m3u8"), "tv");
+        assertThat(cluster.text("tv/" + lastUri(rung))).as("before the restart").isEqualTo("b 300 2");
+        cluster.restartGateway(null);
+
+        assertThat(cluster.text("tv/" + lastUri(rung))).as("after the restart").isEqualTo("b 300 2");
     }
 
     @Test

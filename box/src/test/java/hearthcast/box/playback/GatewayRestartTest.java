@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A channel's numbers go on through its editions and the box's restarts. */
 class GatewayRestartTest extends ChannelStage {
@@ -48,6 +49,19 @@ class GatewayRestartTest extends ChannelStage {
         startAnew();
 
         assertThat(cluster.text(PLAYLIST)).contains("MEDIA-SEQUENCE:10\n", "#EXT-X-DISCONTINUITY\n");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the earlier edition's index says how far it went",
+            withExceptions = AssertionError.class)
+    void duringOneWhoseForerunnerIsGone() throws Exception {
+        cluster.restartGateway(data);
+        startAnew();
+        cluster.editions.remove(0);
+        cluster.discard(0);
+
+        assertThat(cluster.text(PLAYLIST)).containsPattern("MEDIA-SEQUENCE:[1-9][0-9]+\n");
     }
 
     @Test
