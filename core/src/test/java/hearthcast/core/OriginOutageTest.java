@@ -22,6 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin that is dead or paused costs only what it would have sent. */
 class OriginOutageTest {
@@ -77,6 +78,20 @@ class OriginOutageTest {
     void whatOnlyALongDeadOriginHasIsRefusedWithinTwoSeconds(boolean refusesConnections) {
         kill(refusesConnections);
         stage.runMs(10_000);
+        Ending ending = new Ending();
+        viewer.request(SEGMENT, 20_000_000, true, false, ending);
+        stage.runMs(2_000);
+        assertThat(ending.ends).containsExactly("UNAVAILABLE");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard that never heard an origin gives no pass", withExceptions = AssertionError.class)
+    void shardsThatStartedAfterTheOriginDiedRefuseAsSoon() {
+        kill(true);
+        stage.runMs(1_000);
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+        stage.runMs(30_000);
         Ending ending = new Ending();
         viewer.request(SEGMENT, 20_000_000, true, false, ending);
         stage.runMs(2_000);

@@ -68,6 +68,7 @@ final class Puppet implements Node {
 
     final List<Granted> grants = new ArrayList<>();
     final HomeLink link;
+    long shard = SHARD_A;
     int askBytes = Sizes.answerBytes(Sizes.MAX_GRANTS);
 
     /** From the latest answer that had one. */
@@ -103,7 +104,7 @@ final class Puppet implements Node {
         change.accept(ask);
         ask.avoidCount(0);
         ask.reviewsCount(0);
-        link.sendPadded(SHARD_A, ask, askBytes);
+        link.sendPadded(shard, ask, askBytes);
     }
 
     /** Asks, and waits for the answer's grants. */
@@ -185,7 +186,7 @@ final class Puppet implements Node {
                 .mint(granted.grant.mint())
                 .outcome(outcome)
                 .bytesPerS(bytesPerS);
-        link.send(SHARD_A, report);
+        link.send(shard, report);
     }
 
     @Override

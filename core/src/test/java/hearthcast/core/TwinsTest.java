@@ -22,9 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Boxes that run on copies of one folder take turns, and each of their receipts is credited once. */
 class TwinsTest {
+    private static final int SLOTS = 2;
+
     private final Map<Long, Home> twins = new HashMap<>();
     private final Set<Long> lenders = new HashSet<>();
     private Stage stage = new Stage(SHARD_A);
@@ -85,6 +88,32 @@ class TwinsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only a shard that hears both can turn one away", withExceptions = AssertionError.class)
+    void copiesAtDifferentShardsTogetherKeepToTheSlotsOfOne() {
+        stage = new Stage(SHARD_A, SHARD_B);
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+        stage.lost = datagram -> (datagram.from() == Stage.address(1) && datagram.to() == SHARD_B)
+                || (datagram.from() == Stage.address(2) && datagram.to() == SHARD_A);
+        List.of(1, 2).forEach(this::start);
+        stage.runMs(60_000);
+
+        Set<Ticket> uploads = new HashSet<>();
+        for (long shard : List.of(SHARD_A, SHARD_B, SHARD_A, SHARD_B, SHARD_A, SHARD_B)) {
+            Puppet viewer = new Puppet(stage, viewers++);
+            viewer.shard = shard;
+            for (Granted granted : viewer.list(SEGMENT, _ -> {})) {
+                Ticket ticket = ticket(viewer, granted);
+                if (twins.get(granted.address).open(ticket, 0, ticket.chunks(), () -> uploads.remove(ticket)) != null) {
+                    uploads.add(ticket);
+                }
+            }
+        }
+
+        assertThat(uploads.size()).as("uploads at once").isLessThanOrEqualTo(SLOTS);
+    }
+
+    @Test
     void aBoxThatRestartsAtAnotherAddressIsNoTwinOfItself() {
         stage.shard(SHARD_A);
         start(1);
@@ -100,7 +129,7 @@ class TwinsTest {
 
     private void start(int place) {
         Home.Box box = new Home.Box(
-                new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40),
+                new Offer(SLOTS, Stage.UPLINK_BYTES_PER_S, 1L << 40),
                 MemoryCache.full(stage.catalog),
                 new UptimeHistory(),
                 new MemoryReceiptStore());
@@ -118,14 +147,18 @@ class TwinsTest {
                                 box)));
     }
 
+    private Ticket ticket(Puppet viewer, Granted granted) {
+        viewer.greet(granted, _ -> {});
+        stage.runMs(10);
+        return viewer.ticket(granted, SEGMENT, Rank.SOON, 4_000_000);
+    }
+
     /** A new viewer every two seconds, which takes one lease from whichever box the shard names. */
     private void loadFor(int seconds) {
         for (int left = seconds; left > 0; left -= 2) {
             Puppet viewer = new Puppet(stage, viewers++);
             for (Granted granted : viewer.list(SEGMENT, _ -> {})) {
-                viewer.greet(granted, _ -> {});
-                stage.runMs(10);
-                Ticket ticket = viewer.ticket(granted, SEGMENT, Rank.SOON, 4_000_000);
+                Ticket ticket = ticket(viewer, granted);
                 Source.Upload upload = twins.get(granted.address).open(ticket, 0, ticket.chunks(), () -> {});
                 if (upload != null) {
                     upload.end(1_000, viewer.link.mac().proof(ticket.mint(), ticket.number(), 1_000));

@@ -32,6 +32,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A home behind a Linux router, which gives each new flow the port of the newest that it remembers. */
 class ReachTest implements Env, Directory {
@@ -74,6 +75,18 @@ class ReachTest implements Env, Directory {
         toLose = 2;
         stray();
         run(2);
+        assertThat(reach.peerPort()).isEqualTo(STRAY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the only witness can be asked once in 35 s", withExceptions = AssertionError.class)
+    void aPortThatStraysJustAfterACheckIsFoundWithinTwentyFiveSeconds() {
+        reach.onUnanswered(SHARD);
+        run(1);
+        for (int second = 0; second < 25; second++) {
+            stray();
+            run(1);
+        }
         assertThat(reach.peerPort()).isEqualTo(STRAY);
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In virtual time, so the figures are the same on any machine. */
 class PeerCongestionTest {
@@ -45,6 +46,21 @@ class PeerCongestionTest {
         long before = played();
         street.run(5 * SECOND);
         assertThat(played() - before).isGreaterThan((long) (0.85 * 5 * LINE));
+    }
+
+    /** By a clock at half speed, each packet seems to have come sooner than the last, so no queue ever shows. */
+    @Test
+    @ExpectedToFail(
+            value = "a box believes the times of arrival that a viewer reports",
+            withExceptions = AssertionError.class)
+    void aViewerThatLiesAboutDelayDoesNotTakeTheHouseholdsLine() {
+        Host liar = viewer(20_000);
+        liar.clockRate = 0.5;
+        liar.play(LEASE, FOREVER);
+        liar.play(LEASE + 1, FOREVER);
+        street.run(3 * SECOND);
+        assertThat((double) cubic(street, 20) / cubic(new Street(LINE, LINE), 20))
+                .isGreaterThan(0.8);
     }
 
     /** A buffer of 0 stands for CoDel. */
