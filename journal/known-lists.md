@@ -39,7 +39,7 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | | Entry | Verdict | Evidence | README |
 |--:|---|---|---|---|
 | 1 | A DASH timeline goes back | **Not a broken promise** | [Fixed](bugs/known_dash_timeline_rewritten.md), also [if the box was down](bugs/new_edition_while_box_is_down.md). If the old index then takes over 2 s, players reload, which O32 allows for DASH. | |
-| 2 | HLS numbering is only in memory | **Open** | [Fixed](bugs/known_numbers_go_back_at_gateway_restart.md), unless the edition changed while the box was down and the old index is gone. Numbers may then go back (O32, G6). † | None |
+| 2 | HLS numbering is only in memory | **Open** | [Fixed](bugs/known_numbers_go_back_at_gateway_restart.md), unless the edition changed while the box was down and the old index is gone. Numbers then go back (O32, G6): `GatewayRestartTest.duringOneWhoseForerunnerIsGone`. | A live playlist's numbers go back |
 | 3 | Two contents under one key | **Open** | [Fixed](bugs/known_two_contents_under_one_key.md), unless every origin returns with a disk from before the takeover (O27, F1). None can tell, and `Repair` compares no hashes. † | None |
 | 4 | An error text is published | **Open** | [Fixed](bugs/known_error_text_published.md) for sound and video. Plain text still passes for subtitles, a key, or a live segment without a media extension in a lone playlist (O14). † | None |
 | 5 | A growing live file is cut short | **Open** | [Fixed](bugs/known_growing_file_cut_short.md) at the gateway, once the next is listed. The library misses what is added after that (V5). | Misses the end of a live file |
@@ -62,10 +62,10 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | 4 | A surge on one rung collapses | **Open** | [World 2683 refuses 12,120](bugs/worlds_collapse.md), for 23,307, and 179 nothing (B6). | One simulated world in sixteen |
 | 5 | A takeover freezes a channel | **Open** | The 12.5 s are [fixed](bugs/takeover_waits_for_old_leader.md), and O32 excludes a side that is cut off. Origins that crash in turn cost 5.7 s on a calm machine, but 11 s on a busy one, against 8 (O32). | None |
 | 6 | An export was left running | **Fixed** | [It was the audit's own](bugs/known_export_left_running.md). | |
-| 7 | Refusals outlast a partition | **Open** | [One cause is fixed](bugs/refusals_outlast_partition.md). The drill was not repeated, and a home that stays strained may still be refused (F21). | None |
-| 8 | Homes with a full processor refuse | **Open** | [1% were still refused after 45 s](full-hosts.md#what-it-costs) (B6, F21). No full host was tried again. | None |
+| 7 | Refusals outlast a partition | **Open** | [One cause is fixed](bugs/refusals_outlast_partition.md). In virtual time, homes that stay strained are served again 8 s after the fault, where F21 allows 40, so no test fails. The drill was not repeated. | None |
+| 8 | Homes with a full processor refuse | **Open** | [1% were still refused after 45 s](full-hosts.md#what-it-costs) (B6, F21). Late timers alone [do not show it](bugs/refusals_outlast_partition.md), and no full host was tried again. | None |
 | 9 | A sudden squeeze refuses everything | **Open** | [A fix was made, and undone](bugs/sudden_squeeze_refuses_all.md) (B6). | More than the excess is refused |
-| 10 | A mass start refuses most requests | **Open** | [Not traced](many-machines.md), and not tried again (B6, B14). | None |
+| 10 | A mass start refuses most requests | **Open** | [Not traced](many-machines.md) (B6, B14). In virtual time, 300 viewers that start at once [are all served](bugs/refusals_outlast_partition.md). Full machines were not tried again. | None |
 | 11 | Service does not always recover | **Open** | [Four causes are fixed](bugs/top_rung_returns_late.md), and 1 of 2,004 new seeds was late (F21). | Has not recovered after 40 s |
 | 12 | A promised rung is refused | **Open** | [No line covers the advice](leads/core.md), but world 70198 still [refuses 2,613](bugs/worlds_collapse.md) (B6). | One simulated world in sixteen |
 | 13 | A replica cannot start while another is down | **No fix is possible** | [Two that went on could lose a commit](leads/money.md#replication). R4 states it. † | |
@@ -80,7 +80,7 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | 22 | An `EVENT` index grows | **Fixed** | [Its entry](bugs/event_index_grows.md) | |
 | 23 | A source trickles | **Fixed** | [Its entry](bugs/known_trickle_holds_publish.md) | |
 | 24 | Drills refuse on two shared cores | **Not a broken promise** | No line promises a drill's figures on a saturated machine, and the five promises held there. See [weak tests](weak-tests.md), 21. | |
-| 25 | A bare Linux router hides a home for 35 s | **Open** | [Unchanged](awkward-lines.md#a-bare-linux-router), with one origin and one region. X15 covers it, and F4 gives a changed port 25 s. † | None |
+| 25 | A bare Linux router hides a home for 35 s | **Open** | [Unchanged](awkward-lines.md#a-bare-linux-router), with one origin and one region. X15 covers it, and F4 gives a changed port 25 s: `ReachTest.aPortThatStraysJustAfterACheckIsFoundWithinTwentyFiveSeconds`. | A home behind a bare Linux router |
 
 ### Security
 
@@ -129,14 +129,14 @@ Its sections are A (1 to 12), B (13 to 24), C (25 to 30) and D (31 to 40). Rows 
 | 5 | Old or partly restored replicas | **No fix is possible** | Fixed [whenever the third has the commit](bugs/old_disks_undo_restore.md), and for [a partial restore](bugs/partial_restore_is_overruled.md). If no disk has it, nothing can notice; B4 assumes one. | |
 | 6 | A box lends without receipts | **Fixed** | On [a full disk](bugs/known_full_disk_loses_receipts.md), and [a hung one](bugs/hung_box_lends_without_receipts.md) | |
 | 7 | The fallback is outside the promises | **Open** | Unchanged, and off by default. [The manual](../docs/pilot.md) excludes it, and the brief does not (a1: B1, B5). No budget or proxy was tried. † | None |
-| 8 | Suspension, and one identity on two boxes | **Open** | [Suspension breaks nothing, and twins at one scheduler are fenced](bugs/twin_boxes_lose_credit.md). Twins that are apart each lend their slots, and one loses credit (B3, B4). | A copy of its data folder; it names only the credit |
+| 8 | Suspension, and one identity on two boxes | **Open** | [Suspension breaks nothing, and twins at one scheduler are fenced](bugs/twin_boxes_lose_credit.md). Twins that are apart each lend their slots, and one loses credit (B3, B4): `TwinsTest.copiesAtDifferentShardsTogetherKeepToTheSlotsOfOne`. | A copy of its data folder; two boxes on copies of one data folder |
 | 9 | The cap leaves out overheads | **Open** | [Headers and retransmissions are charged](bugs/cap_leaves_out_headers.md), but afterwards. Datagrams and traffic between origins are not, and only Linux bounds a burst (a6: B5). | None |
 | 10 | A restored control serves stale state | **Open** | As lost data 5; `recover` and the epoch are fixed, as its 6 and 7. † | None |
 | 11 | Honest receipts expire | **No fix is possible** | Blind starts are fixed, as lost data 10. A proof has 30 s, and [some limit must stay](bugs/late_proof_earns_nothing.md). S6 states the 30 days. | |
 | 12 | A frozen viewer answers late | **Open** | No process can answer while it is frozen, and `check` [now excuses only that](bugs/pause_excuses_hang.md). V5 excludes a blocked callback. But [library fetches were also late](leads.md#clients-records) on busy machines (a2: B2). | None for the library |
 | 13 | A leader's disk hangs | **Fixed** | [Its entry](bugs/leader_disk_hangs.md) | |
 | 14 | One replica down, and a restart | **No fix is possible** | As hang 13. The slow follower is [fixed](bugs/slow_follower_never_catches_up.md). | |
-| 15 | A live playlist goes back | **Open** | As wrong answers 1 and 2 † | None |
+| 15 | A live playlist goes back | **Open** | As wrong answers 1 and 2 | A live playlist's numbers go back |
 | 16 | Other bytes under a used key | **Open** | As wrong answer 3 † | None |
 | 17 | A channel freezes in a cut | **Open** | The cut is fixed. Crashes on a busy machine remain, as hang 5. | None |
 | 18 | One copy; a growing file | **Open** | Copies are fixed, [live](bugs/live_segment_on_one_origin.md) and [on demand](bugs/publish_leaves_one_copy.md). Growth remains, as wrong answer 5. | Misses the end of a live file |
@@ -150,7 +150,7 @@ Its sections are A (1 to 12), B (13 to 24), C (25 to 30) and D (31 to 40). Rows 
 | 26 | A liar holds 30 slots | **Open** | As security 6 | A dishonest home can hold 30 slots |
 | 27 | A revoked home plays on | **Not a broken promise** | Fixed but for a restarted shard, as security 1 | |
 | 28 | Secrets reach players | **Open** | As security 2 and 3 | A publisher's token reaches homes |
-| 29 | A home lies about delay | **Open** | [Not tried](leads/home.md#of-the-known-lists). The box keeps to `--upload-mbps` (X3), but gives way to nobody (X14). No line covers false reports. † | None |
+| 29 | A home lies about delay | **Open** | With a limit above the line, the household keeps 15% of its speed (X14): `PeerCongestionTest.aViewerThatLiesAboutDelayDoesNotTakeTheHouseholdsLine`. `--upload-mbps` still bounds the box (X3). | A viewer reports false times of arrival |
 | 30 | Limits of the security design | **Not a broken promise** | S1, S6, G3 and C18 promise no more. † | |
 | 31 | A full region refuses 446 | **Open** | As hang 2 | None |
 | 32 | Some worlds collapse | **Open** | As hang 3 and 4. The lowered marks [are restored](weak-tests.md). | One simulated world in sixteen |

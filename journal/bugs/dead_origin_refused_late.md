@@ -19,6 +19,8 @@ The wait goes by the pool's age and not the request's, since the gateway asks tw
 **Cost.** A request that is made more than 8 s into an outage no longer waits for its end, however patient it is. Live requests wait as before.
 
 **What is left.** A shard that has started since the origin died gives no pass at all, so its homes are still refused at their deadline, as `NO_CAPACITY`.
+A request of 20 s then took 18.4 s of virtual time, against 1.2 s. `OriginOutageTest.shardsThatStartedAfterTheOriginDiedRefuseAsSoon` is expected to fail.
+Its first version passed, because the new shards got an answer that the origin had sent just before it died.
 
 **Tests.** In `OriginOutageTest`: `anOriginThatTakesNoConnectionIsNotSaidToBeAtItsCap`, `anOriginThatIsKilledInMidSegmentIsNotSaidToBeSlow` and `whatOnlyALongDeadOriginHasIsRefusedWithinTwoSeconds` were written first and seen to fail.
 Three more pin what the fix must keep. Of those, `aRequestWaitsForAnOriginThatIsRestarting` is stricter than it was, since its origin is now silent to shards too. The case's three refusals took 1.4 s each, and its control held.

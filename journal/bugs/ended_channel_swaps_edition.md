@@ -16,3 +16,4 @@
 The same test has a restart, and that was seen to fail first. The case held in both forms, and as a control. This may delay one reload by 2 s.
 
 **Left.** After a restart only that edition is looked at, so a viewer who had followed a takeover before the end is still led on. So is one whose old index is out of reach while the new edition is live, since that is how a takeover looks.
+`ChannelPlayerTest.aPlayerThatFollowedATakeoverStaysWithItsEndThroughARestart` shows the first, and is expected to fail. The second has no test.

@@ -12,4 +12,4 @@ fetches the earlier edition's last index and numbers on from that. Having the pu
 **Test.** `GatewayRestartTest`. Its first two tests were seen to fail with the file left out.
 
 **Cost.** A new file, `numbering`, and one small write for each edition of a channel that is played. The write is not waited for, so a crash in that moment leaves the earlier edition in it, which is then joined again.
-If the earlier edition's index can no longer be had, the new one is sent as published.
+If the earlier edition's index can no longer be had, the new one is sent as published. `GatewayRestartTest.duringOneWhoseForerunnerIsGone` shows that, and is expected to fail.

@@ -20,4 +20,7 @@ That was shown on a copy of the cores that gave `Strain` its sign from the cut u
 
 **Not run.** The drill was not repeated, and no really full host was tried. Unstrained homes never rest, so no simulated scenario changes. A home that stays strained still rests after boxes have failed it, and may be refused for that.
 
+**How long that lasts.** On a `Stage`, 30 viewers and 60 boxes went through a minute of stopped boxes, of a cut, or of broken transfers, on demand and live. The viewers' timers stayed 0, 60 or 200 ms late.
+None of the 18 runs refused a request that was made 8 s or more after the fault. Nor was any refused when 300 viewers started at one instant among 600 boxes. Work takes no time there, so this says nothing of a host that is really full.
+
 **Test.** `StrainTest.strainedViewersPlayAChannelAgainAsSoonAsItsRelaysHaveIt`, written first and seen to fail.

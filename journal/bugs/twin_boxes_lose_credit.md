@@ -27,5 +27,6 @@ alive, so a fourth copy would go on losing. It remains as the second defence. Ha
 **Left open.** Twins that cannot reach the same shard learn of each other only from an expiry, and the overtaken one loses what it had earned in that term. The same goes for a call that is lost,
 and for a box that is off, with receipts on its disk, when its copy first lends: to the ledger that is one box with an old disk.
 The ledger would have to remember two terms of runs for every box that has restarted. `CreditTest.aTwinAtAnotherShardExpiresNoReceipt` is expected to fail.
+So is `TwinsTest.copiesAtDifferentShardsTogetherKeepToTheSlotsOfOne`, in which two copies with 2 slots run 4 uploads.
 
 **Tests.** `TwinsTest`, in which 17 of 80 and 78 of 240 receipts were credited before the fix, and `CreditTest.aBoxThatATwinAtAnotherShardOvertakesLosesOnlyWhatItHeldThen`, also seen to fail first. The script and its control held on the fix.

@@ -60,7 +60,7 @@ From reading:
 ## Of the known lists
 
 - An upgrade resent 8.6% of a title: no longer seen. The audit from 7b5679c kept its caches, with 243,210 bytes from origins, in one run.
-- The household's share behind a short buffer: [narrowed](../bugs/jitter_hides_short_buffer.md). A viewer that lies about delay was not tried.
+- The household's share behind a short buffer: [narrowed](../bugs/jitter_hides_short_buffer.md). A viewer that lies about delay leaves the household 15% of its speed, where an honest one leaves 99%: open, as [manual 29](../known-lists.md#from-the-manual).
 - A box's 128 MB: [open, after a try](../box-footprint.md#still-over-when-reading-ahead-in-a-film).
 
 ## Not tried
