@@ -6,7 +6,7 @@ Ids such as B4 are from its list of promises, in which B is the brief. A line of
 An entry that is partly fixed gets the verdict of what is left. A missed mark of speed is open, and so is a failure that was neither traced nor run again.
 The last column quotes the line of the [known issues](../README.md#known-issues) that covers it; "None" also means that no test is expected to fail.
 
-Nothing was run for this page. Fixes were looked up in the code, and so were the tests that their entries name. **† marks a verdict that rests on reading alone,** with no run of what is left.
+Nothing was run for this page but the tests that are expected to fail. Fixes were looked up in the code, and so were the tests that their entries name. **† marks a verdict that rests on reading alone,** with no run of what is left.
 
 | List | Fixed | No fix is possible | Not a broken promise | Open |
 |---|--:|--:|--:|--:|
@@ -20,10 +20,10 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | | Entry | Verdict | Evidence | README |
 |--:|---|---|---|---|
 | 1 | A replay is paid twice after a restore | **Open** | Fixed without `latest.backup`: [`close` refuses](bugs/known_replay_paid_twice.md). Open [after a restore by 0.2.0](bugs/unreconciled_upgrade.md), which noted no leases, so no fix is known (L12). | Paid twice after `--accept-replays` |
-| 2 | A newer backup is restored after a close | **Open** | [Fixed](bugs/known_newer_backup_never_paid.md) for this release's restores. An earlier release's left no mark, so only counts are compared, and the credit between can still be lost (B4, L11). † | None |
+| 2 | A newer backup is restored after a close | **Open** | [Fixed](bugs/known_newer_backup_never_paid.md) for this release's restores. An earlier release's left no mark, so only counts are compared, and the credit between can still be lost (B4, L11). `ReconcilerTest.aNewerBackupIsRefusedOrPaid...` pays 3 receipts of 4. | Credit between two ledger backups |
 | 3 | A restore drops balances | **No fix is possible** | [Fixed](bugs/restore_drops_paid_balances.md) for all that the last close records. Credit after both files is on no disk, as L11 says. | |
 | 4 | Pay exceeded playback by 2.4% | **Not a broken promise** | L2 pays [for verified bytes](bugs/work_that_cannot_be_paid.md), played or not. The audit's rule [is no longer blind](weak-tests.md), and held at e04b115a. The starved run was not repeated. † | |
-| 5 | A restored control goes back on commands | **Open** | [Fixed](bugs/restored_control_undoes_cap.md) for a few stale servers. If most are stale [or empty](leads/money.md#the-operators-tools-at-e04b115a), an old cap or revocation holds until the others return (C23, B5). † | None |
+| 5 | A restored control goes back on commands | **Open** | [Fixed](bugs/restored_control_undoes_cap.md) for a few stale servers. If most are stale [or empty](leads/money.md#the-operators-tools-at-e04b115a), an old cap or revocation holds until the others return (C23, B5). `RecallTest.aLoweredCapHoldsThroughARestore...` shows the cap, with empty disks. | Origins go back to an older, higher cap |
 | 6 | `recover` opens no gap | **Fixed** | [Its entry](bugs/recover_reuses_home_id.md), and [a late server's `--undo`](bugs/late_server_loses_drain.md) | |
 | 7 | A forced epoch collides | **Fixed** | [Its entry](bugs/known_forced_epoch_collides.md) | |
 | 8 | A live segment is on one origin | **Not a broken promise** | [Fixed](bugs/live_segment_on_one_origin.md) while the publisher runs and has room. After that, a lost disk costs refusals, as F1 and O18 allow. | |
@@ -40,13 +40,13 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 |--:|---|---|---|---|
 | 1 | A DASH timeline goes back | **Not a broken promise** | [Fixed](bugs/known_dash_timeline_rewritten.md), also [if the box was down](bugs/new_edition_while_box_is_down.md). If the old index then takes over 2 s, players reload, which O32 allows for DASH. | |
 | 2 | HLS numbering is only in memory | **Open** | [Fixed](bugs/known_numbers_go_back_at_gateway_restart.md), unless the edition changed while the box was down and the old index is gone. Numbers then go back (O32, G6): `GatewayRestartTest.duringOneWhoseForerunnerIsGone`. | A live playlist's numbers go back |
-| 3 | Two contents under one key | **Open** | [Fixed](bugs/known_two_contents_under_one_key.md), unless every origin returns with a disk from before the takeover (O27, F1). None can tell, and `Repair` compares no hashes. † | None |
-| 4 | An error text is published | **Open** | [Fixed](bugs/known_error_text_published.md) for sound and video. Plain text still passes for subtitles, a key, or a live segment without a media extension in a lone playlist (O14). † | None |
+| 3 | Two contents under one key | **Open** | [Fixed](bugs/known_two_contents_under_one_key.md), unless every origin returns with a disk from before the takeover (O27, F1). None can tell, and `Repair` compares no hashes. `FenceTest.aKeyGetsNoOtherBytes...` shows it. | Two contents for one live segment |
+| 4 | An error text is published | **Open** | [Fixed](bugs/known_error_text_published.md) for sound and video. Plain text still passes for subtitles, a key, or a live segment without a media extension in a lone playlist (O14). `SourceBytesTest.anErrorTextIsNoSubtitles`, `anErrorTextIsNoKey` and `LiveCdnTest.anErrorTextIsNoSegment...` show the three. | A source's error message as subtitles or a key; as a live segment |
 | 5 | A growing live file is cut short | **Open** | [Fixed](bugs/known_growing_file_cut_short.md) at the gateway, once the next is listed. The library misses what is added after that (V5). | Misses the end of a live file |
 | 6 | A live seam repeats a time | **Not a broken promise** | O30 and O32 promise a discontinuity and no reload, and nothing of the times or the window [at a seam](live-numbering.md). No real HLS player was tried across this one. † | |
 | 7 | ffmpeg plays half of an xlink source | **Not a broken promise** | Remote periods are published in place, and their files served: `CdnTest.remoteElementsArePublishedInTheirPlace...`. O10 promises no more. The ffmpeg case was not run again, or traced. † | |
 | 8 | A stale server answers | **Not a broken promise** | F13 and S12 say so. Homes [now leave it](bugs/stale_scheduler_hides_rotation.md). | |
-| 9 | Commands pass while a server is silent | **Open** | [Fixed](bugs/silent_server_lacks_revocation.md) for `revoke` and `purge`. `apply`, and `set` of anything but a lower cap, still name a silent server and exit with 0. C1 allows that, and C3 does not. A repeated `purge` is a known issue of its own. † | None |
+| 9 | Commands pass while a server is silent | **Open** | [Fixed](bugs/silent_server_lacks_revocation.md) for `revoke` and `purge`. `apply`, and `set` of anything but a lower cap, still name a silent server and exit with 0. C1 allows that, and C3 does not. A repeated `purge` is a known issue of its own. `InForceTest.setAndApplyFailWhileAServerIsSilent` shows the exit with 0. | `set` and `apply` exit with 0 |
 | 10 | On-demand pieces have no CRC | **Not a broken promise** | Each has passed its signed hash, which is all that B1 and G2 ask. † | |
 | 11 | Unpublishing takes five minutes | **Not a broken promise** | C19 allows it. New titles and channels [are followed at once](bugs/new_channel_gets_no_relays.md). † | |
 | 12 | A box is named for what it lacks | **Not a broken promise** | It turns the lease away, and the viewer takes another source, as B9 and F2 allow. Not seen on these cores. † | |
@@ -87,26 +87,26 @@ Nothing was run for this page. Fixes were looked up in the code, and so were the
 | | Entry | Verdict | Evidence | README |
 |--:|---|---|---|---|
 | 1 | A revoked home plays on | **Not a broken promise** | [Fixed](bugs/upload_switch_takes_minutes.md), also [past 128 ids](bugs/revoked_box_plays_its_cache.md). A restarted shard's grants still last 100 s, as S13 allows. | |
-| 2 | A token in a folder's name | **Open** | [Fixed](bugs/known_token_in_folder_name.md), but for one that looks like a word, or [escapes the rule](bugs/split_token_in_folder.md), or stands only in a file's name (O13). | A publisher's token reaches homes; it does not name folders |
+| 2 | A token in a folder's name | **Open** | [Fixed](bugs/known_token_in_folder_name.md), but for one that looks like a word, or [escapes the rule](bugs/split_token_in_folder.md), or stands only in a file's name (O13). `SourceSecretsTest.aTokenThatIsAWordInAFoldersNameIsHidden` shows the word. | A publisher's token reaches homes, in both its lines |
 | 3 | A key is copied by a guess | **Not a broken promise** | [Fixed](bugs/known_key_copied_by_guess.md) for a guarded key. A source that admits by address looks open, and S16 lets its key file be copied. | |
 | 4 | Stolen keys stay useful | **Not a broken promise** | S6, S7, S10 and O19 say so, and give the commands. † | |
 | 5 | A viewer and a box collude | **Not a broken promise** | L2 excludes it, and [a grant's worth](../docs/limits.md) bounds it. † | |
 | 6 | A liar holds 30 slots | **Open** | N10 allows it, but the earlier test did not. [Twelve were tried](hoarding.md#twelve-grants). | A dishonest home can hold 30 slots |
 | 7 | One server has all the keys | **Not a broken promise** | No line promises otherwise. The admin token [is no longer among them](bugs/taken_server_learns_admin_token.md). † | |
-| 8 | An old disk serves revoked homes | **Open** | [Fixed](bugs/known_old_disk_serves_revoked_home.md), unless most servers have old copies while control is down (S12, F14). † | None |
+| 8 | An old disk serves revoked homes | **Open** | [Fixed](bugs/known_old_disk_serves_revoked_home.md), unless most servers have old copies while control is down (S12, F14). `DirectorySyncTest.aRevocationHolds...` shows it. | A scheduler serves a revoked home |
 
 ### Other broken promise
 
 | | Entry | Verdict | Evidence | README |
 |--:|---|---|---|---|
-| 1 | A lowered cap is exceeded | **Open** | As lost data 5. An origin also believes most schedulers and ledger replicas, should they all be on old disks (B5, F1). † | None |
+| 1 | A lowered cap is exceeded | **Open** | As lost data 5. Without a restore it does not happen: an origin believes only servers that have heard control since they started (`ControlServerTest.anOriginDoesNotStartOnTheWordOfServersWithOldDisks`). | Origins go back to an older, higher cap |
 | 2 | Some players do not outlive their box | **Not a broken promise** | G17 is only for hls.js and Shaka on HLS. [One way in which those failed](bugs/calm_live_ladder_has_no_fallback.md) is fixed. | |
 | 3 | Homes go to the CDN beside live schedulers | **Not a broken promise** | [Fixed](bugs/lossy_home_sent_to_cdn.md) for loss. A line that is silent for 0.8 s still gets the redirect, as G14 requires. See also manual 7. | |
 | 4 | A box does not give way | **Open** | [Narrowed in virtual time](bugs/jitter_hides_short_buffer.md), and [not measured again](bugs/household_loses_its_line.md) (X14). | The household's own upload |
 | 5 | A wrong calendar resets the allowance | **No fix is possible** | [Fixed](bugs/lagging_calendar_resets_limit.md) while the box's calendar or its scheduler's is right. With both wrong, nothing knows the month. | |
 | 6 | A box exceeds 128 MB | **Open** | [142 MB and 0.16 cores](bugs/busy_box_misses_its_marks.md) (X13) | A box that fills its uplink |
 | 7 | An upgrade resends 8.6% | **Open** | It held in one calm run from 7b5679c, with 243,210 bytes. No fix was aimed at the stall after a restart, so a busy machine may still miss the audit's 5%. F3 allows that stall. | None |
-| 8 | Signed URLs expire | **Open** | [Fixed](bugs/known_signed_urls_expire.md), except for a package whose paths change with each reading (O13). † | None |
+| 8 | Signed URLs expire | **Open** | [Fixed](bugs/known_signed_urls_expire.md), except for a package whose paths change with each reading (O13). `FreshUrlsTest.aSegmentIsReadThroughAnExpiry...` shows it. | An in-place title stops playing |
 | 9 | A paused viewer loses its edition | **Not a broken promise** | It [now has three hours](bugs/paused_viewer_loses_edition.md), the most that O24 gave. | |
 | 10 | A live crowd ends on the lowest rung | **Not a broken promise** | With the cap full, B6 allows [those downgrades](steering-players.md#the-live-crowd-again). With the cap free it is [a bug of its own](bugs/calm_live_ladder_has_no_fallback.md). † | |
 | 11 | Calm drills downgrade too much | **Open** | [Missed marks](../docs/results.md#drills), which were not measured again (B6). | None |
@@ -123,21 +123,21 @@ Its sections are A (1 to 12), B (13 to 24), C (25 to 30) and D (31 to 40). Rows 
 | | Entry | Verdict | Evidence | README |
 |--:|---|---|---|---|
 | 1 | A starved gateway answers late | **Open** | As hang 1 | A gateway is silent for over 7 s |
-| 2 | Two restores reuse title ids | **Open** | [Narrowed](bugs/title_id_used_twice.md) to an older backup that is restored blindly again, or every server on a disk from before the first restore (B1, C24). | An old title's video; it names only the first |
+| 2 | Two restores reuse title ids | **Open** | [Narrowed](bugs/title_id_used_twice.md) to an older backup that is restored blindly again, or every server on a disk from before the first restore (B1, C24). `ControlStateTest.aSecondRestoreAmongServersOnDisks...` shows the second. | An old title's video, in both its lines |
 | 3 | A replay is paid twice | **Open** | As lost data 1 | Paid twice after `--accept-replays` |
-| 4 | A newer backup is restored after a close | **Open** | As lost data 2 † | None |
+| 4 | A newer backup is restored after a close | **Open** | As lost data 2 | Credit between two ledger backups |
 | 5 | Old or partly restored replicas | **No fix is possible** | Fixed [whenever the third has the commit](bugs/old_disks_undo_restore.md), and for [a partial restore](bugs/partial_restore_is_overruled.md). If no disk has it, nothing can notice; B4 assumes one. | |
 | 6 | A box lends without receipts | **Fixed** | On [a full disk](bugs/known_full_disk_loses_receipts.md), and [a hung one](bugs/hung_box_lends_without_receipts.md) | |
 | 7 | The fallback is outside the promises | **Open** | Unchanged, and off by default. [The manual](../docs/pilot.md) excludes it, and the brief does not (a1: B1, B5). No budget or proxy was tried. † | None |
 | 8 | Suspension, and one identity on two boxes | **Open** | [Suspension breaks nothing, and twins at one scheduler are fenced](bugs/twin_boxes_lose_credit.md). Twins that are apart each lend their slots, and one loses credit (B3, B4): `TwinsTest.copiesAtDifferentShardsTogetherKeepToTheSlotsOfOne`. | A copy of its data folder; two boxes on copies of one data folder |
-| 9 | The cap leaves out overheads | **Open** | [Headers and retransmissions are charged](bugs/cap_leaves_out_headers.md), but afterwards. Datagrams and traffic between origins are not, and only Linux bounds a burst (a6: B5). | None |
-| 10 | A restored control serves stale state | **Open** | As lost data 5; `recover` and the epoch are fixed, as its 6 and 7. † | None |
+| 9 | The cap leaves out overheads | **Open** | [Headers and retransmissions are charged](bugs/cap_leaves_out_headers.md), but afterwards. Datagrams and traffic between origins are not, and only Linux bounds a burst (a6: B5). The manual excludes these, and the brief does not. `OriginTest.aFullCapIsKept...` shows the datagrams, at 7% over a cap of 0.8 Mbps; the rest has no test. | An origin's datagrams |
+| 10 | A restored control serves stale state | **Open** | As lost data 5; `recover` and the epoch are fixed, as its 6 and 7. | Origins go back to an older, higher cap |
 | 11 | Honest receipts expire | **No fix is possible** | Blind starts are fixed, as lost data 10. A proof has 30 s, and [some limit must stay](bugs/late_proof_earns_nothing.md). S6 states the 30 days. | |
 | 12 | A frozen viewer answers late | **Open** | No process can answer while it is frozen, and `check` [now excuses only that](bugs/pause_excuses_hang.md). V5 excludes a blocked callback. But [library fetches were also late](leads.md#clients-records) on busy machines (a2: B2). | None for the library |
 | 13 | A leader's disk hangs | **Fixed** | [Its entry](bugs/leader_disk_hangs.md) | |
 | 14 | One replica down, and a restart | **No fix is possible** | As hang 13. The slow follower is [fixed](bugs/slow_follower_never_catches_up.md). | |
 | 15 | A live playlist goes back | **Open** | As wrong answers 1 and 2 | A live playlist's numbers go back |
-| 16 | Other bytes under a used key | **Open** | As wrong answer 3 † | None |
+| 16 | Other bytes under a used key | **Open** | As wrong answer 3 | Two contents for one live segment |
 | 17 | A channel freezes in a cut | **Open** | The cut is fixed. Crashes on a busy machine remain, as hang 5. | None |
 | 18 | One copy; a growing file | **Open** | Copies are fixed, [live](bugs/live_segment_on_one_origin.md) and [on demand](bugs/publish_leaves_one_copy.md). Growth remains, as wrong answer 5. | Misses the end of a live file |
 | 19 | Origins delete unknown titles | **Fixed** | [Its entry](bugs/known_forgotten_title_deleted.md) | |
@@ -145,7 +145,7 @@ Its sections are A (1 to 12), B (13 to 24), C (25 to 30) and D (31 to 40). Rows 
 | 21 | A long range is dropped | **No fix is possible** | [HTTP cannot refuse after its head, and short ranges break ffmpeg](bugs/long_range_is_dropped.md) (a3: B2). | A range over many segments |
 | 22 | Other players stop with their box | **Not a broken promise** | As other 2 | |
 | 23 | The benchmark's accounts are paid | **Fixed** | [Its entry](bugs/bench_accounts_in_payouts.md) | |
-| 24 | Commands pass while a server is silent | **Open** | As wrong answer 9 † | None |
+| 24 | Commands pass while a server is silent | **Open** | As wrong answer 9 | `set` and `apply` exit with 0 |
 | 25 | Collusion; one enrolment token | **Not a broken promise** | L2 and S12 exclude both. † | |
 | 26 | A liar holds 30 slots | **Open** | As security 6 | A dishonest home can hold 30 slots |
 | 27 | A revoked home plays on | **Not a broken promise** | Fixed but for a restarted shard, as security 1 | |
