@@ -12,5 +12,4 @@
 
 **Cost.** HLS has no way to turn one kind of playlist into the other, so players that were watching have to load it again. The publisher says so.
 
-**The reverse** was left at first, and a model tester of the fixes showed it with ffmpeg (`ladder_to_lone_playlist_freezes`). It is now followed too, but only once every variant has stopped, since a CDN may show a slate at the top URL while they go on.
-`aTopPlaylistThatBecomesAMediaPlaylist...` was seen to fail first.
+**The reverse** was left at first, and a model tester of the fixes showed it with ffmpeg (`ladder_to_lone_playlist_freezes`). It is open: the fix was undone, for the reason in [slate_ends_channel](slate_ends_channel.md).

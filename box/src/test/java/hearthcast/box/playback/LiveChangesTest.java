@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An encoder's folder, names and kind of playlist change under its publisher. */
 class LiveChangesTest extends ChannelStage {
@@ -62,7 +63,31 @@ class LiveChangesTest extends ChannelStage {
         assertThat(text("300.m3u8")).contains("300-5.m4s");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlateInPlaceOfTheTopPlaylistIsWaitedOut(boolean hasEnd) throws Exception {
+        LiveChannel channel = start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        encode(1, HIGH, LOW);
+        for (int segment = 0; segment < 20; segment++) {
+            encoder.segment(segment, 500);
+            String slate = Files.readString(encoder.folder.resolve("500.m3u8"));
+            Files.writeString(encoder.folder.resolve("top.m3u8"), hasEnd ? slate + "#EXT-X-ENDLIST\n" : slate);
+            pass(ScriptedEncoder.SEGMENT_MS);
+        }
+        assertThat(text("top.m3u8")).contains("900.m3u8");
+        assertThat(text("900.m3u8")).contains("900-1.m4s").doesNotContain("ENDLIST");
+
+        writeLadder();
+        for (int segment = 2; segment < 6; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        assertThat(states).containsEntry(channel, State.PUBLISHING);
+        assertThat(text("900.m3u8")).contains("900-5.m4s");
+    }
+
     @Test
+    @ExpectedToFail(value = "it cannot be told from a slate", withExceptions = AssertionError.class)
     void aTopPlaylistThatBecomesAMediaPlaylistIsFollowedOnceItsVariantsHaveStopped() throws Exception {
         start(encoder, "top.m3u8", false);
         encode(0, HIGH, LOW);

@@ -49,8 +49,7 @@ final class LiveHls implements LiveManifest {
     private Map<String, String> adopted = Map.of();
     private String offered = "";
     private long refreshedMs;
-    private long otherKindSinceMs = Long.MAX_VALUE;
-    private volatile boolean topListsSegments;
+    private long ladderSinceMs = Long.MAX_VALUE;
     private long topDueMs = Long.MIN_VALUE;
 
     /** @param sharesTracks whether the title has another manifest, which may have the same segments */
@@ -64,7 +63,7 @@ final class LiveHls implements LiveManifest {
     @Override
     public boolean refresh(boolean takes, long nowMs) {
         refreshedMs = nowMs;
-        followOtherKind(nowMs);
+        followIntoLadder(nowMs);
         List<LivePlaylist> earlier = List.copyOf(media.values());
         boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
         Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
@@ -192,27 +191,15 @@ final class LiveHls implements LiveManifest {
         }
     }
 
-    /**
-     * A lone media playlist may become a top playlist, or the reverse. Players keep the last one until the new can be played.
-     * A CDN may show a slate in place of a top playlist, so its variants have to have stopped.
-     */
-    private void followOtherKind(long nowMs) {
+    /** A lone media playlist may become a top playlist. Players keep the last one until a variant can be played. */
+    private void followIntoLadder(long nowMs) {
         LivePlaylist lone = multivariant == null ? media.get(top.file().path()) : null;
-        long silentMs = nowMs - (long) SILENT_SEGMENTS * segmentMs();
-        boolean isOther = lone != null
-                ? lone.listsPlaylists()
-                : multivariant != null && topListsSegments && top.problem() != null;
-        otherKindSinceMs = isOther ? Math.min(otherKindSinceMs, nowMs) : Long.MAX_VALUE;
-        if (otherKindSinceMs <= silentMs
-                && (lone != null ? !rounds.isRunning(lone) : !topRounds.isRunning(top) && sightedMs() <= silentMs)) {
-            title.notices.accept(top.file().path() + " now lists " + (lone != null ? "playlists" : "segments")
-                    + "; players will have to load it again");
-            offered =
-                    lone != null && lone.hasSegments() ? lone.render(false, segmentMs()) : lone != null ? "" : offered;
+        ladderSinceMs = lone != null && lone.listsPlaylists() ? Math.min(ladderSinceMs, nowMs) : Long.MAX_VALUE;
+        if (lone != null && ladderSinceMs <= nowMs - (long) SILENT_SEGMENTS * segmentMs() && !rounds.isRunning(lone)) {
+            title.notices.accept(lone.path() + " now lists playlists; players will have to load it again");
+            offered = lone.hasSegments() ? lone.render(false, segmentMs()) : "";
             media.clear();
             listed = List.of();
-            multivariant = null;
-            adopted = Map.of();
             topDueMs = Long.MIN_VALUE;
         }
     }
@@ -248,7 +235,6 @@ final class LiveHls implements LiveManifest {
     }
 
     private Top readTop(Playlist read, boolean hadVariants) {
-        topListsSegments = read.has("EXTINF");
         if (!read.isMultivariant()) {
             if (hadVariants || !(read.has("EXTINF") || read.has("EXT-X-TARGETDURATION"))) {
                 throw PackageFiles.bad("", read.path() + " lists no variants", null);
