@@ -10,4 +10,4 @@
 
 **Test.** `ShownMpdTest.anEndedChannelThatCountedFrom1970...`, seen to fail first. No browser was run on the fix.
 
-**Left.** A player that tunes in within those 15 s, in a home where another was watching, still gets the long timeline.
+**Left.** A player that tunes in within those 15 s, in a home where another was watching, still gets the long timeline: [dashjs_hangs_just_after_epoch_end](dashjs_hangs_just_after_epoch_end.md).

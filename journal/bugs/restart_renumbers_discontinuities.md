@@ -10,4 +10,4 @@
 
 **Test.** `LiveAdsTest.aSegmentKeepsItsDiscontinuityNumber...`, seen to fail first.
 
-**Cost.** Such a playlist is rewritten from then on, and has the count that its source lacks.
+**Cost.** Such a playlist is rewritten from then on, and has the count that its source lacks: [fallback_has_other_discontinuity_count](fallback_has_other_discontinuity_count.md).

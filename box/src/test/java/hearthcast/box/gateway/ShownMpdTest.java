@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Segments last 2 s. A period that is shown is written as its id, its start, and the media times of its start and segments. */
 class ShownMpdTest {
@@ -148,11 +149,30 @@ class ShownMpdTest {
 
     @Test
     void anEndedChannelThatCountedFrom1970StartsAtItsMediaOnceItsViewersHaveSeenTheEnd() {
+        List<Contents> both = runningAndEndedFrom1970();
+        assertThat(textAt(100, both.getFirst())).contains("Offset=\"0\"");
+        assertThat(textAt(102, both.getLast())).contains("Offset=\"0\"", "PT1800000010S");
+
+        assertThat(textAt(120, both.getLast()))
+                .contains("Offset=\"1800000000\"", "\"PT10S\"", "r=\"4\" t=\"1800000000\"");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is taken for a player that was watching", withExceptions = AssertionError.class)
+    void aPlayerThatTunesInJustAfterSuchAnEndStartsAtItsMedia() {
+        List<Contents> both = runningAndEndedFrom1970();
+        textAt(100, both.getFirst());
+        textAt(102, both.getLast());
+
+        assertThat(textAt(105, both.getLast())).contains("Offset=\"1800000000\"");
+    }
+
+    private List<Contents> runningAndEndedFrom1970() {
         String text = """
                 <MPD KIND publishTime="2027-01-01T00:00:00Z"><Period id="0" start="PT0S"><AdaptationSet><Representation>
                 <SegmentTemplate media="$Time$.m4s" presentationTimeOffset="0" timescale="1"><SegmentTimeline>
                 <S d="2" r="4" t="1800000000"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period></MPD>""";
-        List<Contents> both = Stream.of(
+        return Stream.of(
                         "availabilityStartTime=\"1970-01-01T00:00:00Z\"",
                         "mediaPresentationDuration=\"PT1800000010S\" type=\"static\"")
                 .map(kind -> new Contents(
@@ -160,11 +180,6 @@ class ShownMpdTest {
                         new TitleIndex(PATH, Map.of(PATH, text.replace("KIND", kind)), Map.of(), List.of()),
                         0))
                 .toList();
-        assertThat(textAt(100, both.getFirst())).contains("Offset=\"0\"");
-        assertThat(textAt(102, both.getLast())).contains("Offset=\"0\"", "PT1800000010S");
-
-        assertThat(textAt(120, both.getLast()))
-                .contains("Offset=\"1800000000\"", "\"PT10S\"", "r=\"4\" t=\"1800000000\"");
     }
 
     @Test

@@ -119,6 +119,19 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
+    @ExpectedToFail(value = "the source forgets its count, and players must not", withExceptions = AssertionError.class)
+    void aDiscontinuityThatHasSlidOutIsCountedAsTheFallbackCountsIt() throws Exception {
+        cdn.script = ask -> !ask.name().equals("v.m3u8")
+                ? segment(ask)
+                : ok(window(0, WINDOW, "", n -> "s-" + n + ".ts")
+                        .replace("#EXTINF:2,\ns-497", "#EXT-X-DISCONTINUITY\n#EXTINF:2,\ns-497"));
+        start("/v.m3u8");
+        run(16);
+
+        assertThat(playlist("v.m3u8")).doesNotContain("DISCONTINUITY-SEQUENCE:1");
+    }
+
+    @Test
     void anEncoderThatSkipsAFewNumbersKeepsItsOwnInEveryRung() throws Exception {
         cdn.script = ask -> switch (ask.name()) {
             case "top.m3u8" -> ok(PackageStage.master("v.m3u8", "w.m3u8"));
