@@ -177,3 +177,27 @@ All six runs were held, with no request undecided, no datagram dropped and no gr
 - **Latency** shows no difference beyond the spread.
 
 The shard used about a quarter of a core, and its load was scored before it was steady. So these runs say nothing of its highest rate, and cannot be compared with those above.
+
+### A box on a lossy line
+
+Since c76284c0, [lasting losses shrink a box's room for jitter](bugs/jitter_hides_short_buffer.md). Here *after* is 6f24fa88, on another fresh machine of the same kind.
+
+```sh
+tools/homes/run lossy
+```
+
+One box sends to one viewer, 100 ms away, with 1% of packets lost each way. The mark is a goodput of 75% of the line.
+
+| Run | Goodput, % of the line | All CPU, s | Wait, s |
+|---|--:|--:|--:|
+| Before 1 | 79.8 | 151 | 0.2 |
+| After 1 | 80.6 | 150 | 1.0 |
+| Before 2 | 80.7 | 150 | 0.7 |
+| After 2 | 76.2 | 151 | 1.0 |
+| Before 3 | 80.4 | 155 | 7.2 |
+| After 3 | 75.4 | 153 | 0.8 |
+| Median before | 80.4 | 151 | 0.7 |
+| Median after | 76.2 | 151 | 1.0 |
+
+**Goodput is probably lower.** All six runs met the mark, but two of the three after did so narrowly, at 4 and 5 points under their partners, while those before lie within one point.
+That fits the fix's recorded cost, that such a line is sometimes taken for a short buffer. The commits differ in much else, so these runs do not prove that cause. A first try measured nothing, since nftables was not installed.
