@@ -113,12 +113,12 @@ The new tests were read for what could fail by chance.
 
 ## From 7e5e1295 on
 
-A third model, which wrote none of the changes, read every test and tool that lost or altered a line up to 6f24fa88, and ran none. No limit or deadline of a fault test
+A third model, which wrote none of the changes, read every test and tool that lost or altered a line up to 8e72c965, and ran none. No limit or deadline of a fault test
 became looser. One case lost a seed, which was put back. One test that was expected to fail passes with another story.
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `ControlStateTest.aSecondRestoreStartsAboveALargeLibrary...` | **Another story;** as strict with a new test | Only its second restore is blind now, and it must skip 200,000 ids, not 10,000. With both blind, the first may no longer give out 10,000 ids in ten minutes, which `aBlindRestoreGivesOutNoId...` requires. [What stays open](bugs/title_id_used_twice.md) has a test that is expected to fail. |
+| `ControlStateTest.aSecondRestoreStartsAboveALargeLibrary...` | **Another story;** as strict with a new test | Only its second restore is blind now, and it must skip 200,000 ids, not 10,000. With both blind, the first may no longer give out 10,000 ids in ten minutes, which `aBlindRestoreGivesOutNoId...` requires. With neither blind, the first story [is still open](bugs/title_id_used_twice.md), and `aSecondRestoreAmongServersOnDisks...` has it with the same figures, expected to fail. |
 | `ControlStateTest`, the others | As strict | They say whether a restore is blind. The assertions are the same. |
 | `RolesTest.aBoxWhoseDiskIsTooFull...` | Was wrong; as strict | Its full disk was a folder in the way, for which [the cache must now stay](bugs/read_only_disk_loses_cache.md). It gets a real ENOSPC, and so runs only on Linux. |
 | `AdminServerTest.whatACommandShowsOneServer...` | Stricter | It must pass now. With no header to show, it proves little by itself, so a new test tries the certificate and the stored hashes. |
@@ -129,7 +129,7 @@ became looser. One case lost a seed, which was put back. One test that was expec
 | `OriginsTest.aTitleInPlaceKeepsItsEdition...` | As strict | It takes a new client after an origin's restart. So it no longer shows that the old client finds that origin again, which it never asserted. |
 | `OverloadTest` | Unchanged | A test of short queues came and went with [a fix that was undone](bugs/sudden_squeeze_refuses_all.md). The one that is expected to fail is as it was. |
 | `ShownMpdTest.theWindowStaysDeep...`, first form never released | As strict | The period ends at 29.5 s, not 30, [as the fix now has it](bugs/long_outage_freezes_dashjs.md). The comparison is still exact. |
-| `DirectorySyncTest`, `HomeSourcesTest`, `ShownMpdTest`, `OriginsTest`, `TwoOrigins`, `ScriptedTransport` | As strict | Set-up only. |
+| `DirectorySyncTest`, `HomeSourcesTest`, `ShownMpdTest`, `OriginsTest`, `TwinsTest`, `TwoOrigins`, `Puppet`, `ScriptedTransport` | As strict | Set-up only. |
 | `tools/known-issues`, top_rung_returns_late | A seed was replaced; put back | 930772 took the place of 910719, which is fixed. It now runs both, beside 910533. While the others fail, its exit status cannot show that 910719 has come back. |
 | `tools/known-issues`, removed cases | Fixed | Each fix has a JUnit test. The support files went with their last users. |
 
