@@ -9,7 +9,7 @@
 **Fix.** They are always read again at the end if they name a key. A file whose first bytes are not those that came with its size is in doubt too, so every segment is read again, encrypted or not.
 While the files are known to be the same, a new stamp in a key's URL, or a session with other ads, is no change. That narrows [stamped_key_url_refused](stamped_key_url_refused.md), which excused any new URL.
 
-**Tests.** `SourceBytesTest.aPackageThatIsEncryptedAnewBeforeAnySize...` and `aSourceWithoutVersionsThatChanges...`, seen to fail first. `aNewStampInAKeysUrl...` and `aSessionWithOtherAds...` guard the other side.
+**Tests.** `KeyChangesTest.aPackageThatIsEncryptedAnewBeforeAnySize...` and `SourceBytesTest.aSourceWithoutVersionsThatChanges...`, seen to fail first. `aNewStampInAKeysUrl...` and `aSessionWithOtherAds...` guard the other side.
 
 **Two bugs in that fix,** found by a model tester of the fixes.
 
@@ -18,4 +18,4 @@ While the files are known to be the same, a new stamp in a key's URL, or a sessi
 
 **Cost.** One more reading of an encrypted package's manifests, and of all its segments if its source has no versions and a stamp has changed.
 
-**Left.** A swap between the playlist and the first size goes unnoticed if it changes only a long value in the key's URL that is none of those, and no IV or key id. That is what a stamp looks like.
+**Two more** followed, and the looks of a URL no longer count. [signed_key_path_refuses_package](signed_key_path_refuses_package.md) has the present rule, and what is left.

@@ -374,28 +374,6 @@ class SourceBytesTest extends PackageStage {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "k?id=",
-                "k?kid=9f3b7c1e5a2d48e",
-                "k?k=123e4567-e89b-12d3-a456-42661417400",
-                "123e4567-e89b-12d3-a456-42661417400"
-            })
-    void aPackageThatIsEncryptedAnewBeforeAnySizeIsAskedForIsRefused(String key) {
-        AtomicInteger lists = new AtomicInteger();
-        cdn.script = ask -> ok(
-                ask.name().equals("a.ts")
-                        ? media("under 2")
-                        : playlist(
-                                "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key
-                                        + Math.min(2, lists.incrementAndGet()) + "\"\n",
-                                "a.ts"),
-                "ETag: same");
-
-        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"", "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/1\"\n"})
     void aSourceWithoutVersionsThatChangesBetweenTwoSegmentsIsRefused(String key) {
         cdn.script = ask -> ok(

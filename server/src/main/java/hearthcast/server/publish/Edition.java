@@ -17,6 +17,7 @@ import hearthcast.server.source.HttpSource.Expected;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,6 +84,13 @@ public final class Edition {
      */
     private record File(
             Reference reference, Stat stat, int headBytes, int headCrc, Expected expected, boolean mayGrow) {
+        /** One of another size was not just encrypted anew, and may be another session's ad. */
+        File asFirstFound(File earlier) {
+            return earlier.stat.size() == stat.size()
+                    ? new File(reference, earlier.stat, earlier.headBytes, earlier.headCrc, expected, mayGrow)
+                    : this;
+        }
+
         boolean beginsOtherwise(Piece piece, byte[] content) {
             return piece.offset() == 0
                     && content.length >= headBytes
@@ -90,7 +98,7 @@ public final class Edition {
         }
     }
 
-    private final PackageFiles source;
+    private PackageFiles source;
     private final SourceAccess access;
     private final Map<String, String> texts = new HashMap<>();
     private final List<String> entries = new ArrayList<>();
@@ -129,8 +137,11 @@ public final class Edition {
         source = new PackageFiles(input, false);
         source.tellTo(notices::add);
         access = input.access();
-        List<Presentation> presentations =
-                source.tops().stream().map(this::readTop).toList();
+        List<Presentation> presentations = withKeysOfTheFiles(
+                input,
+                source.tops().stream()
+                        .map(top -> take(top, source.readTop(top)))
+                        .toList());
         List<Reference> others =
                 presentations.stream().flatMap(one -> one.others().stream()).toList();
         others.stream().filter(other -> other.kind() == Kind.KEY).forEach(this::addKey);
@@ -248,8 +259,44 @@ public final class Edition {
                 bytes[track] / Math.max(1, segments[track]), largestBytes[track], segmentMs, segments[track], lower);
     }
 
-    private Presentation readTop(Reference top) {
-        Presentation read = source.readTop(top);
+    /**
+     * A fetched package may have been encrypted anew between its manifests and its sizes. So if they now name other keys, the
+     * new reading is published, and its files are held to what they were before it.
+     */
+    private List<Presentation> withKeysOfTheFiles(Input input, List<Presentation> first) {
+        NamedKeys named = new NamedKeys(source, first);
+        if (access.hosts().isEmpty() || named.isEmpty()) {
+            return first;
+        }
+        // Files are named in the order in which they are met, so this reading shares nothing with the first.
+        PackageFiles again = new PackageFiles(input, false);
+        List<String> told = new ArrayList<>();
+        again.tellTo(told::add);
+        List<Presentation> second;
+        try {
+            second = again.tops().stream().map(again::readTop).toList();
+        } catch (BadInput | UncheckedIOException _) {
+            return first; // A manifest's URL may work only once.
+        }
+        if (named.areAllIn(second)) {
+            return first;
+        }
+        Map<String, File> earlier = Map.copyOf(files);
+        files.clear();
+        texts.clear();
+        entries.clear();
+        notices.clear();
+        notices.addAll(told);
+        source = again;
+        source.tellTo(notices::add);
+        for (int i = 0; i < second.size(); i++) {
+            take(source.tops().get(i), second.get(i));
+        }
+        files.replaceAll((path, file) -> file.asFirstFound(earlier.getOrDefault(path, file)));
+        return second;
+    }
+
+    private Presentation take(Reference top, Presentation read) {
         if (read.renditions().stream().allMatch(one -> one.segments().isEmpty())) {
             throw new BadInput(top.path() + " lists no segments");
         }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -19,13 +18,7 @@ final class NamedKeys {
             Pattern.compile("(?:default_KID=\"|\\bIV=)[^\",\\s]+|#EXT-X-KEY:.*URI=\"[A-Za-z]+:.*");
     private static final Pattern URI = Pattern.compile("URI=\"https?:[^\"]*|\\?[^\"]*");
 
-    private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
-
-    /** A time, or what may sign one. The group has what names a key instead. */
-    private static final Pattern STAMP = Pattern.compile("((?i)[?&](?:k|key|content)?[_-]?id=[^&]*|" + UUID + ")"
-            + "|(?<=[?&])[^=&]*=(?!" + UUID + ")[^&]{8,}|(?=[\\w-]*[0-9])[\\w-]{8,}");
-
-    /** What is known of the files since their sizes were asked for, just after the manifests were read. The best comes first. */
+    /** What is known of the files since their sizes were asked for, when the manifests named these keys. The best comes first. */
     enum Files {
         UNTOUCHED,
         /** The source gives no versions, and nothing else shows a change. */
@@ -37,7 +30,7 @@ final class NamedKeys {
 
     enum Verdict {
         SAME,
-        /** They have new stamps, or other ads', and nothing shows that the files have changed. */
+        /** They have new URLs, or other ads', and nothing shows that the files have changed. */
         EXCUSED,
         OTHER
     }
@@ -53,6 +46,14 @@ final class NamedKeys {
         first = of(read.stream().filter(Presentation::isEnded).toList());
     }
 
+    boolean isEmpty() {
+        return first.keys.isEmpty();
+    }
+
+    boolean areAllIn(List<Presentation> later) {
+        return of(later).keys.containsAll(first.keys);
+    }
+
     /** A URL that is other at every reading belongs to a session, and says nothing. */
     Verdict compare(Files files) {
         try {
@@ -60,13 +61,12 @@ final class NamedKeys {
             if (second.keys.containsAll(first.keys)) {
                 return Verdict.SAME;
             }
-            Set<String> unstamped =
-                    second.keys.stream().map(NamedKeys::unstamped).collect(Collectors.toSet());
+            Set<String> others = second.keys.stream().map(NamedKeys::withoutUrl).collect(Collectors.toSet());
             boolean isFetched = !source.access().hosts().isEmpty();
             Predicate<String> isExcused = key -> isFetched
                     && files != Files.UNKNOWN
                     && (files != Files.BEGIN_ALIKE || key.contains("METHOD=AES-128"))
-                    && (unstamped.contains(unstamped(key)) || !second.paths.containsAll(first.paths));
+                    && (others.contains(withoutUrl(key)) || !second.paths.containsAll(first.paths));
             if (first.keys.stream().allMatch(isExcused.or(second.keys::contains))) {
                 return Verdict.EXCUSED;
             }
@@ -82,10 +82,9 @@ final class NamedKeys {
                 .toList());
     }
 
-    private static String unstamped(String key) {
-        return URI.matcher(key)
-                .replaceAll(uri ->
-                        Matcher.quoteReplacement(STAMP.matcher(uri.group()).replaceAll("$1")));
+    /** A URL may hold a time, a session or a key's name, and its looks do not tell which. */
+    private static String withoutUrl(String key) {
+        return URI.matcher(key).replaceAll("");
     }
 
     private static Reading of(List<Presentation> read) {
