@@ -17,3 +17,4 @@ single viewer, and called each of them pressing. The box took that for a crowd, 
 Seed 2000625 passes. The sweeps are in [worlds_collapse](worlds_collapse.md).
 
 **Test.** `RunCopiesTest.aColdRunsDearLowestRungGoesAheadOfViewersOnlyForACrowd`.
+It was later seen to fail for one viewer with every such copy ordered as pressing, and for six with the box's count of greetings taken out.

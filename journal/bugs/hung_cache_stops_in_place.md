@@ -12,5 +12,6 @@ Also `hung_origin_goes_deaf`.
 A search waits 2 s at most for its segment to be stored, stores none while a write takes longer, and such writes count for the origin's health (`SpareWrites`).
 
 **Tests.** `HungOriginTest.anOriginAnswersThoughMoreWritesHangThanItHasCores`, seen to fail first. `SpareWritesTest`, written with the fix.
+The second was later seen to fail with writes begun behind a slow one, and with writes hidden from the origin's health; with the write on the caller's thread, it hung until it was stopped after 30 s.
 
 **Cost.** A handover between threads for each call of a route and each search. While the disk is slow, in-place segments are read from their source again.

@@ -13,6 +13,7 @@ Fresh URLs stay in memory, for the titles that were read last, within an eighth 
 Refusing `--in-place` was ruled out too, since `publish` cannot tell a signature that lasts from one that expires.
 
 **Tests.** `OriginsTest.anInPlaceTitlePlaysOnFromTheFreshUrlsThatItsSourceLists`, seen to fail first. `FreshUrlsTest`, written with the fix, has other forms of signature, swapped files, and the limits.
+With the manifests never read again, all its tests were later seen to fail, and without the check of the hash, `otherBytesAtAFreshUrlAreRefused` did.
 
 **Cost.** The first segment after an expiry waits for all the title's manifests; if that takes over 2 s it is refused once. A source that denies everything is also asked for its top manifest every 5 s.
 The permit has an optional field, `tops`, which older origins ignore and drop. A title that was put in place earlier is renewed only once it has been published again, which keeps its edition.

@@ -10,3 +10,4 @@ So the playlist stopped at once, while the grants were still good.
 **Cost.** Each reload waits for those two silences, about 0.4 s. A live player with a fallback may now stay with the gateway, as an on-demand one does whose fetch is answered from another region in time.
 
 **Test.** `CutOffServersTest.withItsRegionsSchedulersGoneAHomeLearnsTheEdgeFromAnotherRegionIfItMayUseOne`, written first. It was not run on real processes.
+With the ask of another region taken out of `EdgeProbe`, it was seen to fail for the home that may use one.

@@ -21,6 +21,7 @@ When the channel goes on, the window is as published, and a period before a hole
 
 **Tests.** `ShownMpdTest.theWindowStaysDeepThroughAnOutage...`, written with the fix. The 21 runs had dash.js and Shaka Player 5.3.8 in Chromium, windows of 12 to 30 s and outages of 2 to 40 s.
 The final form ran the case once, and it held. In four more channels, three of them with dash.js's clock slowed so that it would lose that race, its log shows the seek and the new period's segments. Shaka Player was not judged on it.
+That test was later seen to fail with `Standstill` bypassed (as did `aPeriodThatGoesOnAfterAnOutage...`), and without each of the deep window, the end before a hole and the quarter of a segment.
 
 **Cost.** The gateway parses the MPD at each update while a hole is listed. No other player was tried. After a hole of under half the window, dash.js still waits for as long as it lasts.
 

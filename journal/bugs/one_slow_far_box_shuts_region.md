@@ -11,3 +11,4 @@
 **Cost.** World 2683 refuses 12,120 per 100,000, for 9,397.
 
 **Test.** `NeighboursTest`, written with the fix. The case held; its control was not run.
+The test was later seen to fail with one slow box counted as a full link.

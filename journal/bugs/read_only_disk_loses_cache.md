@@ -13,5 +13,6 @@ which is this fault. It now gets a real ENOSPC from `/dev/full`, and asserts the
 
 **A wrong first version** knew those two errors by their English words, the only sign that Java gives. A model tester of the fixes showed, as `other_language_keeps_full_disk`, that a German box
 out of inodes then never made room. The words now come from the C library itself. `NoRoomTest` was written after that fix. The case and its control held.
+`NoRoomTest` was later seen to fail with the English words put back, and with every failure counted as a lack of room.
 
 **Cost.** None.

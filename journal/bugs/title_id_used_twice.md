@@ -42,3 +42,4 @@ A note in the cluster's folder or beside the backup is lost in just the disaster
 
 `aSecondRestoreStartsAboveALargeLibrary...` was expected to fail. It now says that only the second restore is blind, and asks for 200,000 ids where it asked for 10,000. `aBlindRestoreGivesOutNoId...` is
 the same story with both blind, and `RecallTest.aRestoreThatNoServerCanTellOfIds...` runs the ceiling on replicas. Those two were written with the fix.
+Both were later seen to fail with `Skips` setting no ceiling (as did `aSecondRestoreStartsAboveALargeLibrary...`), and with `TitlePace` holding no title back.
