@@ -12,6 +12,7 @@ import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.message.AckDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DrainedShardsTest {
     private static final List<Long> ADDRESSES = List.of(SHARD_A, SHARD_B, SHARD_B + 100);
@@ -39,23 +40,53 @@ class DrainedShardsTest {
     @Test
     void andThoseThatTheSecondHasYetToSendAway() {
         drain(0);
-        int serial = 1;
-        while (stage.homeShard(serial) != region.choice(Shelf.of(SEGMENT), 1)) {
-            serial++;
-        }
-        stage.box(serial, 2);
-        stage.runMs(30_000);
+        lendAt(1);
         stage.lost = datagram -> datagram.type() == AckDecoder.TEMPLATE_ID;
         drain(1);
 
         assertThat(play(50)).containsExactly("PLAYED");
     }
 
-    /** The shelf's first or second shard. */
-    private void drain(int rank) {
-        int place = region.choice(Shelf.of(SEGMENT), rank);
-        shards.get(place).drain(true);
-        drained |= 1L << place;
+    @Test
+    @ExpectedToFail(
+            value = "the earlier drain counts as over once the next begins",
+            withExceptions = AssertionError.class)
+    void aViewerFindsTheBoxesThatAreYetToMoveWhenOneDrainFollowsAnotherAtOnce() {
+        lendAt(1);
+        stage.lost = datagram -> datagram.type() == AckDecoder.TEMPLATE_ID;
+        drain(1);
+        drain(0);
+
+        assertThat(play(50)).containsExactly("PLAYED");
+    }
+
+    @Test
+    @ExpectedToFail(value = "neither shard is passed over for a minute", withExceptions = AssertionError.class)
+    void aViewerFindsTheBoxesThatHaveMovedWhenTwoDrainsArriveAsOne() {
+        lendAt(1);
+        drain(0, 1);
+        stage.runMs(30_000);
+
+        assertThat(play(50)).containsExactly("PLAYED");
+    }
+
+    /** Starts a box whose first choice is the shelf's shard of this rank, and waits until it has joined. */
+    private void lendAt(int rank) {
+        int serial = 1;
+        while (stage.homeShard(serial) != region.choice(Shelf.of(SEGMENT), rank)) {
+            serial++;
+        }
+        stage.box(serial, 2);
+        stage.runMs(30_000);
+    }
+
+    /** The shelf's first or second shard, or both in one change of the directory. */
+    private void drain(int... ranks) {
+        for (int rank : ranks) {
+            int place = region.choice(Shelf.of(SEGMENT), rank);
+            shards.get(place).drain(true);
+            drained |= 1L << place;
+        }
         shards.forEach(shard -> shard.onDrained(drained));
     }
 

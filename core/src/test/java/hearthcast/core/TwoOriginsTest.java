@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Homes turn to the origin that can serve them. The second sends no segments unless it is a mirror. */
 class TwoOriginsTest {
@@ -64,6 +65,31 @@ class TwoOriginsTest {
         }
         stage.runMs(3_000);
         assertThat(endings).allMatch(ending -> ending.ends.equals(List.of("PLAYED")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "homes still avoid the origin that stalled", withExceptions = AssertionError.class)
+    void anOriginThatStandsBackAgainAfterTheOthersStallCostsNoRequest() {
+        origins(100_000_000);
+        Origin second = startSecond(100_000_000);
+        second.lend(false);
+        stage.runMs(2_000);
+
+        stage.lost = datagram -> datagram.to() == ORIGIN;
+        stage.transport.silentOrigins.add(ORIGIN);
+        stage.transport.mirrors.add(SECOND_ORIGIN);
+        second.lend(true);
+        homes.forEach(home -> home.request(Stage.SEGMENT, 20_000_000, false, false, new Ending()));
+        stage.runMs(5_000);
+
+        stage.lost = _ -> false;
+        stage.transport.silentOrigins.clear();
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        second.lend(false);
+        Ending ending = new Ending();
+        homes.forEach(home -> home.request(Stage.SEGMENT + 8, 20_000_000, false, false, ending));
+        stage.runMs(20_000);
+        assertThat(ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
     }
 
     @Test
