@@ -128,7 +128,7 @@ The cap peaked at 98.1% in whole packets, the ledger matched the boxes' journals
 
 ## Without a verdict
 
-From the last six testers, at e04b115a and on the fixes since.
+From the last eight testers, at e04b115a and on the fixes since.
 
 ### The core and the home
 
@@ -158,3 +158,25 @@ From the last six testers, at e04b115a and on the fixes since.
 - **Seen once:** a twin that was copied from a running box sent its receipts again, and 17 expired. They had probably been paid.
 - A repeated `init` without `--config` finishes a complete draft, but exits with 2. `init` also refuses an empty `data/`, such as a mount point.
 - **Seen:** the archive is still named 0.3.0, so unpacking it beside the old one overwrites that.
+
+### The last fixes to live and publishing
+
+From a model tester of the fixes, at 6cf84bec.
+
+- **Seen in four of four runs, and new with 837efecb:** with ffmpeg's `append_list`, the gateway gives a discontinuity sequence of 1 and the fallback none. hls.js that changes rung at the fallback reports a mismatch on its return, and recovers, losing 4 s if sound is separate. With no other rung it may be fatal.
+- Those counts are frozen by playlist. If a publisher starts when the tag has left one rung but not the sound's playlist, they may differ for good.
+- **Seen once each:** a token that is a word reaches homes if the source hangs up, or answers 500 or 404, without it, which is a known issue. From reading, a 403 and then a dropped connection on the full URL is also remembered as "not demanded".
+- If the next edition is live, one failed try sets `isEndLearned` for good. If it is not, and the old index is lost, requests may be refused for good.
+- **Seen once:** dash.js whose box restarts across a channel's end stalls 4 s short of it, with an old box too.
+- Not tried: ended MPDs with several periods, skipped numbers with the fallback, nginx-rtmp, `isTail` through the library, and disk faults.
+
+### The last fixes to the core and the commands
+
+From another, at 6cf84bec.
+
+- **Seen once:** `control restore --index 0` with another cluster's admin token exits with 0 while control runs, into a folder that no replica has locked. A refusal counts as "stopped". `ledger restore` exits with 2.
+- **Seen, at e04b115a too:** a box with a title in its cache holds middle and top segments for their full 2 s with 800 Mbps idle, more often than one that fetches from central. The client read no playlist and asked back to back, so it needs a real player.
+- `Central.spare` counts an origin that stands back or has no share as heard, so beside a dead one the early refusal may not come.
+- Origins read files on up to 512 platform threads a pool, each with its own cached buffer. Memory with 16 MiB segments, and over 512 calls that wait on a paused peer, were not tried.
+- Once a publisher has been held back, control's death costs it 10 minutes, and is reported as the wait for ids.
+- Not tried: three drains at once, several shards a scheduler, live channels on a hung origin, and a first look-up that succeeds after 3 s.
