@@ -147,3 +147,11 @@ The tests that were added since e04b115a were read for what could fail by chance
 | Test | Change |
 |---|---|
 | `HomeSourcesTest.aLookUpDoesNotWaitForControlsSilentHosts` | It has 3 s, of which up to half are fixed waits, so it is tagged `real-time`. The limit is the same. |
+
+Three later changes were read by a model that wrote none of them.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `SourceBytesTest.aPackageThatIsEncryptedAnewBeforeAnySize...`, never released | As strict | It moved to `KeyChangesTest` with three more rows. It required a refusal, and now requires the new key's playlist with the new bytes. Either rules out the old playlist. |
+| `LiveChangesTest.aTopPlaylistThatBecomesAMediaPlaylist...` | Unchanged | Its fix was undone, so it is expected to fail. |
+| `DrainedShardsTest` | As strict | Set-up only. |
