@@ -180,3 +180,8 @@ From another, at 6cf84bec.
 - Origins read files on up to 512 platform threads a pool, each with its own cached buffer. Memory with 16 MiB segments, and over 512 calls that wait on a paused peer, were not tried.
 - Once a publisher has been held back, control's death costs it 10 minutes, and is reported as the wait for ids.
 - Not tried: three drains at once, several shards a scheduler, live channels on a hung origin, and a first look-up that succeeds after 3 s.
+
+## From the trials
+
+- **Seen in two starts at a load of about 150:** `tools/homes/run` gave up, since control had no quorum when its first command's patience ended. Both started at a load of 12.
+- **Seen once, on a saturated machine:** in the audit's `one-way`, restarted ledger replicas took about 60 s to elect a leader. That part has not yet been run on a calm one.

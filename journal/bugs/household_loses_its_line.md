@@ -6,7 +6,7 @@
 
 **Cause.** Probably the room that a box leaves for jitter, which is longer than such a buffer. That was shown only in virtual time.
 
-**Tries.** They are in [jitter_hides_short_buffer](jitter_hides_short_buffer.md). The one that was kept, c76284c0, has not been measured on a calm machine, and **may be worse on real boxes.**
+**Tries.** They are in [jitter_hides_short_buffer](jitter_hides_short_buffer.md). With the one that was kept, c76284c0, two runs on an idle machine met every mark: the household kept 89 and 91% behind 5 ms. The 56% was at a load of 13 to 25, so they do not show what it gained.
 At a load of 160 a model tester saw the household keep 22%, with goodput of 55 to 63%, where e04b115a met every mark as the load fell from 175 to 70. A calmer run of the new build had goodput of 84 to 87%, and was stopped before the household's figures.
 
-**Test.** `tools/known-issues/cases/household_loses_its_line.py`, which is expected to fail.
+**Test.** `tools/known-issues/cases/household_loses_its_line.py`, which is expected to fail only beside other work. On an idle machine it holds.
