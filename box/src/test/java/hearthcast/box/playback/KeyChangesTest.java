@@ -98,6 +98,32 @@ class KeyChangesTest extends PackageStage {
         assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
     }
 
+    @Test
+    @ExpectedToFail(value = "any second reading with other keys is adopted", withExceptions = AssertionError.class)
+    void aPackageWhosePlaylistIsReplacedBeforeItsSegmentsIsRefused() {
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("under 1")
+                        : playlist(
+                                "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/k%1$d\",IV=0x%1$032d\n"
+                                        .formatted(Math.min(2, lists.incrementAndGet())),
+                                "a.ts"),
+                "ETag: same");
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @Test
+    @ExpectedToFail(value = "any second reading with other keys is adopted", withExceptions = AssertionError.class)
+    void aSlateThatFollowsAPlaylistsOnlyReadingIsNotPublished() throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok(media(ask.name()), "ETag: same")
+                : ok(lists.incrementAndGet() == 1 ? keyed("1", "a.ts") : playlist("", "slate.ts"));
+        publish(edition("/v.m3u8"));
+
+        assertThat(played("v.m3u8")).containsExactly(media("a.ts"));
+    }
+
     private static String keyed(String key, String segment) {
         return playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key + "\"\n", segment);
     }
