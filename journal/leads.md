@@ -184,4 +184,4 @@ From another, at 6cf84bec.
 ## From the trials
 
 - **Seen in two starts at a load of about 150:** `tools/homes/run` gave up, since control had no quorum when its first command's patience ended. Both started at a load of 12.
-- **Seen once, on a saturated machine:** in the audit's `one-way`, restarted ledger replicas took about 60 s to elect a leader. That part has not yet been run on a calm one.
+- **Seen once, on a saturated machine:** in the audit's `one-way`, restarted ledger replicas took about 60 s to elect a leader. On a calm one [every rule held](weak-tests.md#the-one-way-drill).

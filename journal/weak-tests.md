@@ -41,3 +41,5 @@ it divides only bytes, and all nine ran. Both events aim at the ledger's leader,
 
 The drill itself filled the machine, to 95%, and it starts replicas under `nice`, which probably explains the 64 s. Their logs are silent for most of that time, so it is not proved. The same restart took 15 s once the viewers had gone.
 So that run did not try an old disk or a cut at the ledger's leader. `drill` was saturated too, at 77%.
+
+Run again at 64bf3a0a with no other cluster on the machine, at a load of 20 to 38 on 32 cores, all eleven rules held, `complete` too, and each noticed its spoiled copies. None of 114,974 requests was refused.
