@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Homes turn to the origin that can serve them. The second sends no segments unless it is a mirror. */
 class TwoOriginsTest {
@@ -68,7 +67,6 @@ class TwoOriginsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "homes still avoid the origin that stalled", withExceptions = AssertionError.class)
     void anOriginThatStandsBackAgainAfterTheOthersStallCostsNoRequest() {
         origins(100_000_000);
         Origin second = startSecond(100_000_000);
@@ -90,6 +88,21 @@ class TwoOriginsTest {
         homes.forEach(home -> home.request(Stage.SEGMENT + 8, 20_000_000, false, false, ending));
         stage.runMs(20_000);
         assertThat(ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void whatOneOriginLacksWhileTheOtherIsDeadIsRefusedWithinTwoSeconds() {
+        origins(100_000_000);
+        stage.stop(SECOND_ORIGIN);
+        stage.transport.deadOrigins.add(SECOND_ORIGIN);
+        stage.transport.originLacks = _ -> true;
+        homes.forEach(Ending::request);
+        stage.runMs(4_000);
+
+        Ending ending = new Ending();
+        homes.forEach(home -> home.request(Stage.SEGMENT + 8, 20_000_000, false, false, ending));
+        stage.runMs(2_000);
+        assertThat(ending.ends).hasSize(homes.size()).containsOnly("UNAVAILABLE");
     }
 
     @Test

@@ -430,13 +430,13 @@ public abstract class Download {
             return;
         }
         lackingAt = -1;
-        // It may be refilling or standing back. A shard gives no pass for such a one, so it is asked before this one is
-        // again.
+        // It may be refilling or standing back. A shard gives no pass for such a one once it has polled it, so a shard
+        // is
+        // asked before each further try.
         boolean asksShard = !pool.reel.isLive()
                 && isAwaited()
-                && (hasOther
-                        ? home.origins.isAt(used) && originMisses + 1 < MOST_MISSING
-                        : isSilenceBehind && originMisses == 0);
+                && originMisses + 1 < MOST_MISSING
+                && (hasOther ? home.origins.isAt(used) : isSilenceBehind);
         if (asksShard) {
             pool.askAfresh();
         } else if (hasOther) {
@@ -458,6 +458,9 @@ public abstract class Download {
         } else if ((hasOther || asksShard) && (home.forCopy || (originMisses == 0 && home.origins.isNews(segment)))) {
             originRestsUntilUs = nowUs + OTHER_PASS_US;
             missedAt = used.place();
+        } else if (asksShard && isSilenceBehind && missedAt == used.place()) {
+            // The pass that it waited for was for this origin again, from a shard that may not have polled yet.
+            originRestsUntilUs = nowUs + OTHER_PASS_US / 2;
         } else {
             originRestsUntilUs = nowUs + Backoff.jittered(100_000, 0, home.random());
         }
