@@ -18,9 +18,12 @@ The wait goes by the pool's age and not the request's, since the gateway asks tw
 
 **Cost.** A request that is made more than 8 s into an outage no longer waits for its end, however patient it is. Live requests wait as before.
 
-**What is left.** A shard that has started since the origin died gives no pass at all, so its homes are still refused at their deadline, as `NO_CAPACITY`.
-A request of 20 s then took 18.4 s of virtual time, against 1.2 s. `OriginOutageTest.shardsThatStartedAfterTheOriginDiedRefuseAsSoon` is expected to fail.
-Its first version passed, because the new shards got an answer that the origin had sent just before it died.
+**Shards that started later.** A shard that had started since the origin died gave no pass at all, so its homes were still refused at their deadline, as `NO_CAPACITY`: after 18.4 s of virtual time, against 1.2 s.
+While none of the listed origins has ever answered, a shard now counts them as silent since its first poll. So an origin that only such shards cannot hear serves too. One that was never heard beside one that was gets no pass, as before.
+
+Those passes end by the shard's own calendar, as it has no other. If that is behind by over 100 s, the origin turns them away, and the home needs another ask. If it is ahead, they last longer, still under the cap and revocation.
+`shardsThatStartedAfterTheOriginDiedRefuseAsSoon` and `anOriginThatNoShardHasEverHeardStillServes` were seen to fail first, and `aRequestWaitsForAnOriginThatStartsJustAfterItsShardsWhateverTheirCalendars` pins what must be kept.
+The first of them passed as first written, because the new shards got an answer that the origin had sent just before it died.
 
 **Tests.** In `OriginOutageTest`: `anOriginThatTakesNoConnectionIsNotSaidToBeAtItsCap`, `anOriginThatIsKilledInMidSegmentIsNotSaidToBeSlow` and `whatOnlyALongDeadOriginHasIsRefusedWithinTwoSeconds` were written first and seen to fail.
 Three more pin what the fix must keep. Of those, `aRequestWaitsForAnOriginThatIsRestarting` is stricter than it was, since its origin is now silent to shards too. The case's three refusals took 1.4 s each, and its control held.

@@ -22,7 +22,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin that is dead or paused costs only what it would have sent. */
 class OriginOutageTest {
@@ -85,7 +84,6 @@ class OriginOutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a shard that never heard an origin gives no pass", withExceptions = AssertionError.class)
     void shardsThatStartedAfterTheOriginDiedRefuseAsSoon() {
         kill(true);
         stage.runMs(1_000);
@@ -96,6 +94,37 @@ class OriginOutageTest {
         viewer.request(SEGMENT, 20_000_000, true, false, ending);
         stage.runMs(2_000);
         assertThat(ending.ends).containsExactly("UNAVAILABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_600_000, -3_600_000})
+    void aRequestWaitsForAnOriginThatStartsJustAfterItsShardsWhateverTheirCalendars(long aheadMs) {
+        kill(true);
+        stage.runMs(1_000);
+        stage.aheadMs.put(SHARD_A, aheadMs);
+        stage.aheadMs.put(SHARD_B, aheadMs);
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+        stage.runMs(3_000);
+        Ending ending = new Ending();
+        viewer.request(SEGMENT, 20_000_000, false, false, ending);
+        stage.runMs(8_000);
+        stage.lost = _ -> false;
+        stage.transport.deadOrigins.clear();
+        stage.runMs(12_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void anOriginThatNoShardHasEverHeardStillServes() {
+        stage.lost = datagram -> datagram.to() == ORIGIN;
+        stage.runMs(1_000);
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+        stage.runMs(10_000);
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+        assertThat(ending.ends).containsExactly("PLAYED");
     }
 
     @Test

@@ -30,7 +30,7 @@ final class Central {
         int shards = 1;
         long stampUs = Times.LONG_AGO;
 
-        /** Its calendar, less the shard's clock. */
+        /** Its calendar, less the shard's clock. The shard's own calendar stands in until it is heard. */
         long calendarLeadUs;
 
         long leastTripUs = Times.NEVER;
@@ -55,6 +55,10 @@ final class Central {
     private final PollEncoder poll = new PollEncoder();
     private List<Origin> origins = List.of();
     private long polledUs = Times.LONG_AGO;
+
+    /** Since when it has polled, while none of the listed origins has ever answered. */
+    private long unansweredSinceUs = Times.NEVER;
+
     private long down;
     private int asks;
 
@@ -73,7 +77,7 @@ final class Central {
 
     /** What a pass says: the bytes a second that its origin can spare or, below zero, for how many seconds all have been silent. */
     double spare(Origin of, long nowUs) {
-        long heardUs = of.stampUs;
+        long heardUs = unansweredSinceUs == Times.NEVER ? of.stampUs : unansweredSinceUs;
         for (Origin origin : origins) {
             heardUs = Math.max(heardUs, origin.stampUs);
         }
@@ -97,6 +101,7 @@ final class Central {
     /**
      * An origin in proportion to what it can send, and if possible one that has not failed the asker, and has room for one
      * who cannot wait. One that has fallen silent comes last, since it may be back before the pass ends.
+     * One that was never heard counts as silent only if all are such, as when they died before the shard started.
      */
     @Nullable
     Origin pick(Question ask) {
@@ -104,7 +109,7 @@ final class Central {
         double best = 0;
         asks++;
         for (Origin origin : origins) {
-            double weight = origin.isSilent(ask.nowUs)
+            double weight = origin.isSilent(ask.nowUs) || ask.nowUs - unansweredSinceUs > VALID_US
                     ? 1e-9
                     : (double) origin.bytesPerS * (ask.urgent && origin.isFull() ? 1e-3 : 1);
             weight *= ask.avoids(~origin.place) ? 1e-6 : 1;
@@ -134,11 +139,12 @@ final class Central {
             origin.spareBytesPerS = told.spareBytesPerS();
             origin.shards = Math.max(1, told.shards());
             down = told.down();
+            unansweredSinceUs = Times.NEVER;
         }
     }
 
     /** @param own this shard's address in the directory */
-    void onTick(List<Long> addresses, long own, long nowUs) {
+    void onTick(List<Long> addresses, long own, long wallMs, long nowUs) {
         if (nowUs - polledUs < (asks >= BUSY_ASKS ? BUSY_POLL_US : POLL_EVERY_US)) {
             return;
         }
@@ -158,9 +164,15 @@ final class Central {
                         .orElseGet(() -> new Origin(address)))
                 .toList();
         boolean anyHeard = false;
+        boolean anyKnown = origins.isEmpty();
         for (int place = 0; place < origins.size(); place++) {
             Origin origin = origins.get(place);
             origin.place = place;
+            if (origin.stampUs == Times.LONG_AGO) {
+                origin.calendarLeadUs = wallMs * 1_000 - nowUs;
+            } else {
+                anyKnown = true;
+            }
             if (nowUs - origin.stampUs > VALID_US) {
                 origin.bytesPerS = 0;
                 origin.spareBytesPerS = 0;
@@ -171,5 +183,6 @@ final class Central {
                     origin.address, link.begin(poll).stampUs(nowUs).shard(own).origin((short) place));
         }
         down = anyHeard ? down : 0;
+        unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);
     }
 }

@@ -206,7 +206,7 @@ public final class Shard implements Node {
         registry.onTick(nowUs);
         census.onTick(nowUs);
         rollCall.onTick(elapsedUs, census.boxes(), placer.isCongested(), nowUs);
-        central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
+        central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, env.wallMs(), nowUs);
         abroad.onTick(topology.regions(), nowUs);
         crowds.onTick(nowUs);
         orders.onTick();
