@@ -89,6 +89,7 @@
       <choice name="overLimit">2</choice>
       <choice name="young" description="The shard has just started, and its boxes have yet to notice.">3</choice>
       <choice name="congested" description="The shard is behind with its datagrams.">4</choice>
+      <choice name="moving" description="Several schedulers are being drained or put back, so any of the region's shards may have the boxes.">5</choice>
     </set>
   </types>
 

@@ -10,9 +10,11 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.message.AckDecoder;
+import hearthcast.protocol.message.AskDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainedShardsTest {
     private static final List<Long> ADDRESSES = List.of(SHARD_A, SHARD_B, SHARD_B + 100);
@@ -48,9 +50,6 @@ class DrainedShardsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the earlier drain counts as over once the next begins",
-            withExceptions = AssertionError.class)
     void aViewerFindsTheBoxesThatAreYetToMoveWhenOneDrainFollowsAnotherAtOnce() {
         lendAt(1);
         stage.lost = datagram -> datagram.type() == AckDecoder.TEMPLATE_ID;
@@ -61,13 +60,53 @@ class DrainedShardsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "neither shard is passed over for a minute", withExceptions = AssertionError.class)
     void aViewerFindsTheBoxesThatHaveMovedWhenTwoDrainsArriveAsOne() {
         lendAt(1);
         drain(0, 1);
         stage.runMs(30_000);
 
         assertThat(play(50)).containsExactly("PLAYED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000, 15_000})
+    void viewersFindTheBoxAtEveryMomentOfTwoDrains(int apartMs) {
+        lendAt(1);
+        drain(1);
+        stage.runMs(apartMs);
+        drain(0);
+
+        for (int serial = 50; serial < 70; serial++) {
+            assertThat(play(serial)).containsExactly("PLAYED");
+        }
+    }
+
+    @Test
+    void aViewerFindsTheBoxesThatAreYetToReturnWhenBothDrainsAreUndone() {
+        lendAt(1);
+        drain(0, 1);
+        stage.runMs(70_000);
+        shards.forEach(shard -> shard.drain(false));
+        shards.forEach(shard -> shard.onDrained(0));
+
+        assertThat(play(50)).containsExactly("PLAYED");
+    }
+
+    @Test
+    void aSchedulerThatWasDrainedAndStoppedIsNotAskedWhileAnotherHasTheBoxes() {
+        stage.origin(0);
+        drain(1);
+        stage.lend(8, 2);
+        stage.runMs(30_000);
+        long stopped = ADDRESSES.get(region.choice(Shelf.of(SEGMENT), 1));
+        stage.stop(stopped);
+        stage.runMs(3_000);
+        drain(0);
+        stage.runMs(30_000);
+
+        assertThat(play(50)).containsExactly("PLAYED");
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID))
+                .noneMatch(ask -> ask.from() == Stage.address(50) && ask.to() == stopped);
     }
 
     /** Starts a box whose first choice is the shelf's shard of this rank, and waits until it has joined. */

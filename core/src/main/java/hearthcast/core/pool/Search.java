@@ -44,6 +44,9 @@ final class Search {
     /** A pool in dire need may ask so often before the home's allowance applies. */
     private static final int FREE_ASKS = 3;
 
+    /** While boxes are moving it may go round so often, since each is at no shard for about a second. */
+    private static final int MOVING_ROUNDS = 4;
+
     /** Until its first answer it asks so often within one request's time, since datagrams may be lost many in a row. */
     private static final int INSISTENT_ASKS = 8;
 
@@ -80,6 +83,7 @@ final class Search {
     private boolean isShort;
     private boolean afresh;
     private boolean crowd;
+    private boolean moving;
     private boolean judged;
     private boolean congested;
     private boolean hasMore;
@@ -193,6 +197,7 @@ final class Search {
         insists = dire && isNew() && !home.forCopy && asks < INSISTENT_ASKS;
         boolean free = insists
                 || afresh
+                || (moving && dire && asks < MOVING_ROUNDS * shards.size())
                 || asks < (dire ? FREE_ASKS : urgent ? near : home.asker.isCongested() ? 0 : 1) * (isNew() ? 2 : 1);
         if (asks == 0 && againUs == 0) {
             // A home that starts opens two pools at once, and so does a crowd of them. The later one can wait.
@@ -286,9 +291,15 @@ final class Search {
         unanswered++;
     }
 
-    /** The region's other shards have a reel's boxes only while its own are away. */
+    /**
+     * The region's other shards have a reel's boxes only while its own are away, or boxes are moving. One that is said to be
+     * away may then still have some, and is asked from the second round.
+     */
     private boolean isPassedOver(int at) {
         long shard = shards.get(at);
+        if (moving && !home.asker.isAbroad(shard)) {
+            return rounds == 0 && home.asker.isSuspect(shard);
+        }
         return home.asker.isSuspect(shard)
                 || (!crowd
                         && at >= near
@@ -346,6 +357,7 @@ final class Search {
         overLimit = flags.overLimit();
         congested |= flags.congested();
         hasMore |= flags.more();
+        moving = home.asker.isAbroad(shard) ? moving : flags.moving();
         heardAtHome |= !home.asker.isAbroad(shard);
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.protocol.Times;
+
 /**
  * The region's drained shards that homes should pass over, a bit for each place. Homes look beyond a shelf's two shards only
  * while one is away, which matters once both may be drained. One that has only just been drained still has its boxes.
@@ -14,17 +16,27 @@ final class DrainedShards {
     private long changedUs;
     private boolean areOfSeveralSchedulers;
 
+    /** Until when boxes may be on their way from several drained schedulers, or back to them. */
+    private long movingUntilUs = Times.LONG_AGO;
+
     void follow(long drained, int schedulers, long nowUs) {
-        if (drained != places) {
-            earlier = places;
-            places = drained;
-            changedUs = nowUs;
-        }
         long owners = 0;
         for (long left = drained; left != 0; left &= left - 1) {
             owners |= 1L << (Long.numberOfTrailingZeros(left) % schedulers);
         }
-        areOfSeveralSchedulers = Long.bitCount(owners) > 1;
+        boolean areSeveral = Long.bitCount(owners) > 1;
+        if (drained != places) {
+            earlier = places;
+            places = drained;
+            changedUs = nowUs;
+            movingUntilUs = areSeveral || areOfSeveralSchedulers ? nowUs + MOVING_US : movingUntilUs;
+        }
+        areOfSeveralSchedulers = areSeveral;
+    }
+
+    /** Whether {@link #toPassOver} is only a guess, since no shard knows how far the others' boxes have got. */
+    boolean areBoxesMoving(long nowUs) {
+        return nowUs < movingUntilUs;
     }
 
     long toPassOver(long nowUs) {

@@ -50,6 +50,7 @@ final class Placer {
     private double ease = 1;
     private double missShare;
     private boolean young;
+    private boolean moving;
     private boolean lending = true;
 
     Placer(
@@ -84,6 +85,11 @@ final class Placer {
     /** While uploads are switched off it names no box, though those that have not polled yet are still here. */
     void lend(boolean on) {
         lending = on;
+    }
+
+    /** Whether answers say that any of the region's shards may have the boxes. */
+    void setMoving(boolean areBoxesMoving) {
+        moving = areBoxesMoving;
     }
 
     void onTick(boolean behind, boolean isYoung, long elapsedUs) {
@@ -134,6 +140,7 @@ final class Placer {
                 .crowd(crowded)
                 .overLimit(overLimit)
                 .young(young)
+                .moving(moving)
                 .congested(isCongested());
         boolean passes = reel != null && !flooding && ask.chunks != 0 && (!ask.forCopy || isOwnCopy);
         Central.Origin origin = passes ? central.pick(ask) : null;

@@ -211,6 +211,7 @@ public final class Shard implements Node {
         crowds.onTick(nowUs);
         orders.onTick();
         placer.lend(topology.peerUpload());
+        placer.setMoving(drained.areBoxesMoving(nowUs));
         placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
