@@ -206,11 +206,12 @@ public final class Shard implements Node {
         registry.onTick(nowUs);
         census.onTick(nowUs);
         rollCall.onTick(elapsedUs, census.boxes(), placer.isCongested(), nowUs);
-        central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, nowUs);
+        central.onTick(topology.origins(), place < shards.size() ? shards.get(place) : -1, env.wallMs(), nowUs);
         abroad.onTick(topology.regions(), nowUs);
         crowds.onTick(nowUs);
         orders.onTick();
         placer.lend(topology.peerUpload());
+        placer.setMoving(drained.areBoxesMoving(nowUs));
         placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
