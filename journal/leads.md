@@ -157,7 +157,7 @@ From the last eight testers, at e04b115a and on the fixes since.
 - **Seen in two of three runs:** the `apply` that ends a restore on new hosts exited with 1, for an origin's older directory. A repeat passed. With every server on new hosts, control probably never resumes by itself.
 - **Seen once:** a twin that was copied from a running box sent its receipts again, and 17 expired. They had probably been paid.
 - A repeated `init` without `--config` finishes a complete draft, but exits with 2. `init` also refuses an empty `data/`, such as a mount point.
-- **Seen:** the archive is still named 0.3.0, so unpacking it beside the old one overwrites that.
+- **Seen:** the archive was still named 0.3.0, so unpacking it beside the old one overwrote that. It is now 0.4.0.
 
 ### The last fixes to live and publishing
 

@@ -2,7 +2,7 @@
 
 A fault in a test, not in the product.
 
-**Found by** CI, which refused a day's work for it.
+**Found by** CI.
 
 **How it showed.** `DashTest.shakasSingleFilesAreCutByTheirIndexAndPlayInDashJs` waited 90 s for the end, with all 30 frames played and the clock at 3.0 s of 3.
 

@@ -10,3 +10,5 @@
 Control's own rules are unchanged, so its logs replay as before.
 
 **Tests.** The last two of `ReshapeTest`, seen to fail first.
+
+**Cost.** `drain` asks the region's other schedulers twice, for up to 10 s each, and exits with 1 where it used to pass.

@@ -17,3 +17,5 @@ The id has a file of its own, since a longer `identity` would not match the patt
 tells the two apart.
 
 **Tests.** `ProvenanceTest.directoryThatHasRunInAnotherClusterIsRefused` and `newClustersShareNoLineage`; `RejoinTest.emptyReplicaCopiesNeitherOfTwoLineages`.
+
+**Cost.** One more small file in `replica/`. An empty replica waits while its two peers' lineages differ.

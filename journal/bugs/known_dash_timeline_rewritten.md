@@ -15,6 +15,6 @@ Having the standby begin at its newest segment was set aside: it puts a hole in 
 
 A model tester of these fixes then found two more. The shift was only in memory, so a box's restart moved the timeline of players that had tuned in later, which had worked before
 (gateway_restart_moves_dash_timeline). It is now in the numbering file. And after an outage of 40 s the period that dash.js was in had slid out at once, at the publisher and at the gateway
-([long_outage_freezes_dashjs](long_outage_freezes_dashjs.md), still open). A period now lasts until the next starts. `ShownMpdTest` and `LiveTimelineTest.afterALongOutage...` cover both; they were not run on the code before.
+([long_outage_freezes_dashjs](long_outage_freezes_dashjs.md), since fixed). A period now lasts until the next starts. `ShownMpdTest` and `LiveTimelineTest.afterALongOutage...` cover both; they were not run on the code before.
 
-**Left:** a gateway that is down while the edition changes sends the new MPD as published, and its players may have to reload.
+**Left:** a gateway that is [down while the edition changes](new_edition_while_box_is_down.md), and then cannot get the earlier index within 2 s, sends the new MPD as published. Its players may have to reload.

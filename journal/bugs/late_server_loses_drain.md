@@ -17,3 +17,5 @@ and staying revoked is the safe side.
 
 **Elsewhere.** A late server with a later epoch also undid a routine `rotate-keys --retire`, since the later keys were taken whole. A key that control has retired now stays so.
 `ControlStateTest.aLateServerUndoesNeitherTheDrainOfARenumberedScheduler...` shows both, and was seen to fail first.
+
+**Cost.** A kind of entry at which an earlier release stops.

@@ -9,3 +9,5 @@
 **Fix.** The ZIP's comment does, and `restore` and `reconcile` refuse another cluster's. Files of earlier releases name none, and pass.
 
 **Test.** `LedgerRestoreTest.aReplicaOfANewerGroupIsNotFoundedEmptyAloneAndAnotherClustersBackupIsRefused`.
+
+**Cost.** A comment in each ZIP file.

@@ -10,4 +10,4 @@
 
 **Test:** `LiveFieldTest.oneWildDurationDelaysNothing`.
 
-**Left:** an MPD's longest segment still sets the players' delay for good.
+**Later:** an MPD's longest segment set the players' delay for good. It now counts for four minutes at most: `LiveTimelineTest.oneLongSegmentDoesNotSetTheDelayForGood`.

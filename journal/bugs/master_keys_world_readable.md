@@ -10,3 +10,5 @@ Found by a model tester of keys and upgrades.
 Folders that earlier restores moved aside keep their modes.
 
 **Test.** `ProvenanceTest.runningReplicaKeepsOtherProcessesAndUsersOut`.
+
+**Cost.** `replica/` must belong to the user that runs the replica, and other users, such as a backup's, can no longer read it.

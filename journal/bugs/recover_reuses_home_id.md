@@ -15,8 +15,8 @@ Control's state remembers the last multiple. While the term is past it, no repli
 `SetBack`, which turns the state into a restored one. From there both losses take one path, ending in `Resume`.
 
 A late server also overruled `revoke --undo` (`late_server_revokes_again`, shown by a model tester of the operator's tools), and a `set` to the value
-that control already had. Control now notes both while any server is unheard. An `--undo` that only the late server knows is still lost, which errs
-on the safe side.
+that control already had. Control now notes both while any server is unheard. An `--undo` that only the late server knew was still lost, until
+[a later fix](late_server_loses_drain.md).
 
 **Cost.** Every `recover` of control, even one that loses nothing, waits for most servers and skips about 100,000 title ids. The log has new
 entries, at which an earlier release stops.

@@ -16,3 +16,5 @@ applies it to what that server brings.
 **Left.** A name that is not in the backup stops playing until it is published again, as the manual says.
 
 **Tests.** `RecallTest.playersFinishEditionsThatARestoreUnlists` and `aPurgeCoversAnEditionThatOnlyALateServerKnew`.
+
+**Cost.** Two kinds of entry at which an earlier release stops. Such editions stay on disks until they have been idle for three hours.

@@ -13,3 +13,5 @@ server does not overrule those. The notes stay in control's own state: in the di
 every server.
 
 **Tests.** `RecallTest.fallbacksAndLiveLaddersSinceTheBackupStayInForce` and `aLateServerOverrulesNothingThatWasSetSinceAndNoEpochBeginsWithoutIt`.
+
+**Cost.** A kind of entry at which an earlier release stops.

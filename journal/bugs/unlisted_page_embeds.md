@@ -10,4 +10,4 @@
 
 **Test.** `GatewayTest.onlyListedPagesMayEmbed`.
 
-**Cost.** Away from loopback, browsers do not say whether a person followed a link, so a link on an unlisted page gets 403 there.
+**Cost.** Away from loopback, browsers do not say whether a person followed a link, so a link on an unlisted page got 403 there, until [a later fix](link_to_lan_gateway_is_403.md).

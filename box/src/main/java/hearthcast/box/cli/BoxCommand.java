@@ -54,7 +54,7 @@ public final class BoxCommand implements Callable<Integer> {
      * Turn it on where the household watches. It adds a function, and no gain was measured. See
      * journal/gateway-limits.md.
      */
-    @Option(names = "--gateway", paramLabel = "HOST:PORT", description = "Serves HLS to players here. Default: off.")
+    @Option(names = "--gateway", paramLabel = "HOST:PORT", description = "Serves HLS and DASH here. Default: off.")
     @Nullable
     String gateway;
 

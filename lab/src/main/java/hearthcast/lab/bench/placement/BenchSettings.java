@@ -28,7 +28,7 @@ public record BenchSettings(
         @Nullable Duration killAfter,
         double overload,
         boolean cold) {
-    /** Lanternfly has 14 million boxes for 2.75 million requests a second. */
+    /** The full fleet has 14 million boxes for 2.75 million requests a second. */
     static final double BOXES_PER_REQUEST_S = 14 / 2.75;
 
     /** So many viewers book a third of the boxes' time. At low rates there are fewer, to keep the warm-up short. */
