@@ -13,7 +13,7 @@
 **The rest,** which a model tester of the fixes read in the code. A home that restarted on its full disk had only the old key, and after `--retire` had to enrol again. One whose write hung missed later epochs.
 A key that gets no new file is now written over the old one, a damaged copy first, so a crash tears at most one copy and the checksum finds it. Keys are stored on a thread of their own.
 `IdentityFileTest.aNewKeyIsStoredThoughNoFileCanBeMade` and `DirectorySyncTest.aHomeWhoseDiskHangsFollowsEveryEpoch` were seen to fail first.
-A review found that the first version could begin with the only whole copy: `theOnlyWholeCopyIsLeftAloneUntilTheOtherIsMended`, seen to fail first too.
+A model's review found that the first version could begin with the only whole copy: `theOnlyWholeCopyIsLeftAloneUntilTheOtherIsMended`, seen to fail first too.
 
 A real box on a full tmpfs changed key, was killed after `--retire`, and played again.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `OpenTitle` renewed its confirmation only when it held the newest index. The limit is meant for silent schedulers.
 
-**Fix.** A scheduler's answer confirms, whether or not the newer index can be had. Beside it, a review found that `Playback.surplusUs` still counted a track that was no longer a ladder's top, and threw if a restore had taken it away; it now passes over those.
+**Fix.** A scheduler's answer confirms, whether or not the newer index can be had. Beside it, a model's review found that `Playback.surplusUs` still counted a track that was no longer a ladder's top, and threw if a restore had taken it away; it now passes over those.
 
 **Test.** `OpenTitleTest`.
 
