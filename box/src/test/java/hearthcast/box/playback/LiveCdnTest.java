@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live sources behind the habits of CDNs and ad servers. */
 class LiveCdnTest extends CdnStage {
@@ -281,7 +280,6 @@ class LiveCdnTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing says that the playlist is not of subtitles", withExceptions = AssertionError.class)
     void anErrorTextIsNoSegmentOfALonePlaylistWhoseNamesHaveNoExtension() throws Exception {
         cdn.script = ask -> ask.name().equals("v.m3u8")
                 ? ok(window(0, WINDOW, "", n -> "" + n))
@@ -290,6 +288,34 @@ class LiveCdnTest extends CdnStage {
         run(12);
 
         assertThat(track(0)).noneMatch(segment -> segment.contains("Try again later"));
+    }
+
+    @Test
+    void anErrorTextIsNoSegmentOfAnotherCamera() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok("""
+                    #EXTM3U
+                    #EXT-X-MEDIA:TYPE=VIDEO,GROUP-ID="v",NAME="side",URI="w.m3u8"
+                    #EXT-X-STREAM-INF:BANDWIDTH=900000,VIDEO="v"
+                    v.m3u8
+                    """);
+            case "v.m3u8", "w.m3u8" -> ok(window(0, WINDOW, "", n -> ask.name().charAt(0) + "" + n));
+            case "w503" -> ok("Try again later");
+            default -> ok(media(ask.name()));
+        };
+        start("/top.m3u8");
+        run(12);
+
+        assertThat(playlist("w.m3u8")).containsSubsequence("w502", "#EXT-X-GAP", "w504");
+    }
+
+    @Test
+    void aLonePlaylistOfSubtitlesWhoseNamesHaveNoExtensionIsTaken() throws Exception {
+        cdn.script = ask -> ok(ask.name().equals("v.m3u8") ? window(0, WINDOW, "", n -> "" + n) : "WEBVTT\n");
+        start("/v.m3u8");
+        run(12);
+
+        assertThat(playlist("v.m3u8")).contains("504").doesNotContain("GAP");
     }
 
     @Test

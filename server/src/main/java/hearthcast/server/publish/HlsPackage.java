@@ -58,7 +58,7 @@ final class HlsPackage {
                         + " has no EXT-X-ENDLIST. It is published as it stands; --live would follow it."));
         List<Rendition> renditions = media.stream()
                 .map(playlist -> new Rendition(
-                        playlist.segments(), entry.gradeOf(playlist.path()), isSubtitles(entry, playlist)))
+                        playlist.segments(), entry.gradeOf(playlist.path()), isSubtitles(entry, playlist.path())))
                 .collect(Collectors.toCollection(ArrayList::new));
         for (Reference link : media.stream().flatMap(Playlist::references).toList()) {
             if (link.kind() == Kind.LINK && seen.add(link.path())) {
@@ -75,10 +75,10 @@ final class HlsPackage {
                 texts, renditions, others, notices, listings, media.stream().allMatch(Playlist::isEnded));
     }
 
-    private static boolean isSubtitles(Playlist entry, Playlist media) {
+    static boolean isSubtitles(Playlist entry, String media) {
         return entry.items().stream()
-                .anyMatch(item -> item.lists(media.path())
-                        && "SUBTITLES".equals(item.line().attribute("TYPE")));
+                .anyMatch(item ->
+                        item.lists(media) && "SUBTITLES".equals(item.line().attribute("TYPE")));
     }
 
     private static Presentation readLinked(PackageFiles files, Reference link, Set<String> seen) {

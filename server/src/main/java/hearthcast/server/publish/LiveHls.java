@@ -291,7 +291,8 @@ final class LiveHls implements LiveManifest {
         playlist.track()
                 .setGrade(
                         listing == null ? null : listing.gradeOf(file.path()),
-                        listing != null && listing.isAudio(file.path()));
+                        listing != null && listing.isAudio(file.path()),
+                        listing == null || !HlsPackage.isSubtitles(listing, file.path()));
         return playlist;
     }
 

@@ -149,7 +149,7 @@ final class LiveIntake {
                 Part part = trouble.check(() -> partOf(mpd, source, one, nowMs));
                 if (part != null) {
                     if (lane.track.newest() == null && !planned.containsKey(lane)) {
-                        lane.track.setGrade(one.grade(), one.type().equals("audio"));
+                        lane.track.setGrade(one.grade(), one.type().equals("audio"), one.isPlayed());
                     }
                     planned.computeIfAbsent(lane, _ -> new ArrayList<>()).add(part);
                 }
@@ -234,7 +234,10 @@ final class LiveIntake {
         if (ready.isEmpty()) {
             return List.of();
         }
-        lane.track.setGrade(part.one().grade(), part.one().type().equals("audio"));
+        lane.track.setGrade(
+                part.one().grade(),
+                part.one().type().equals("audio"),
+                part.one().isPlayed());
         Slot first = part.slots().get(read.ready().size() - ready.size());
         Mark mark = part.source().marks.get(part.one().key());
         Step step = mark != null && first.time() - mark.until() < first.duration() / 2 ? null : stepAt(part, first);

@@ -92,6 +92,7 @@ final class LiveTrack {
     private int sequence = -1;
     private volatile @Nullable Grade grade;
     private volatile boolean isSound;
+    private volatile boolean isPlayed;
     private long settleMs;
     private long retryMs = Long.MIN_VALUE;
     private Pace requests = new Pace();
@@ -135,10 +136,14 @@ final class LiveTrack {
         return grade;
     }
 
-    /** @param sound whether it is audio, which is played beside a rung if it has no grade */
-    void setGrade(@Nullable Grade now, boolean sound) {
+    /**
+     * @param sound whether it is audio, which is played beside a rung if it has no grade
+     * @param played false if its manifest says that it is neither sound nor video
+     */
+    void setGrade(@Nullable Grade now, boolean sound, boolean played) {
         grade = now;
         isSound = sound;
+        isPlayed = played;
     }
 
     boolean isSound() {
@@ -354,7 +359,7 @@ final class LiveTrack {
     }
 
     private Content fetch(Reference file) {
-        return title.source.read(file, LiveFiles.MAX_FILE_BYTES, PackageFiles.expected(file, grade != null || isSound));
+        return title.source.read(file, LiveFiles.MAX_FILE_BYTES, PackageFiles.expected(file, isPlayed));
     }
 
     /** Null if it cannot be read. */
