@@ -175,9 +175,9 @@ final class LiveMpd {
             long beyondMs = period.endMs() + (LAG_SEGMENTS + 1) * period.segmentMs();
             boolean isLast = i + 1 == periods.size();
             if (period.endMs() > period.startMs && (isLast ? hasStopped : periods.get(i + 1).startMs >= beyondMs)) {
+                long shortMs = Math.min(period.segmentMs(), period.endMs() - period.startMs) / 4;
                 period.element.setAttribute(
-                        "duration",
-                        duration((isLast ? beyondMs : period.endMs() - period.segmentMs() / 4) - period.startMs));
+                        "duration", duration((isLast ? beyondMs : period.endMs() - shortMs) - period.startMs));
                 any = true;
             }
         }

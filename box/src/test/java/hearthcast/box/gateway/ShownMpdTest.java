@@ -137,6 +137,22 @@ class ShownMpdTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1600, 1500, 1900})
+    void aPeriodWithOnlyTheEndOfOneSegmentKeepsSomeDurationBeforeAHole(int offsetMs) {
+        String period = """
+                <Period id="%d" start="PT%dS"><AdaptationSet><Representation>
+                <SegmentTemplate timescale="1000" presentationTimeOffset="%d">
+                <SegmentTimeline><S t="0" d="2000"/></SegmentTimeline>
+                </SegmentTemplate></Representation></AdaptationSet></Period>""";
+        LiveMpd mpd = new LiveMpd("<MPD>" + period.formatted(0, 10, offsetMs) + period.formatted(1, 70, 0) + "</MPD>");
+
+        assertThat(mpd.markEarlyEnds(false)).isTrue();
+        assertThat(Duration.parse(mpd.periods().getFirst().element().getAttribute("duration")))
+                .isPositive()
+                .isLessThan(Duration.ofMillis(2000 - offsetMs));
+    }
+
     @Test
     void aPeriodThatGoesOnAfterAnOutageIsSentAsPublished() {
         window = " timeShiftBufferDepth=\"PT12S\"";
