@@ -112,9 +112,10 @@ final class OpenTitle {
      * @param mustKnow otherwise one try is enough
      */
     void learnEnd(Patience patience, boolean mustKnow) throws Unavailable, InterruptedException {
-        if (!isEndLearned && !hasEnded() && knownIndex() == null) {
+        if (!isEndLearned && !hasEnded()) {
+            Patience own = mustKnow ? patience : patience.within(INDEX_DEADLINE);
             try {
-                currentIndex(mustKnow ? patience : patience.within(INDEX_DEADLINE), false);
+                currentIndex(own, false);
             } catch (Unavailable | CutOffException e) {
                 if (mustKnow) {
                     throw e instanceof Unavailable why

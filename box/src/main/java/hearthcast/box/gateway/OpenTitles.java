@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
 final class OpenTitles {
     private static final int MAX_OPEN = 8;
+    private static final int MOST_AUDIENCES = 32;
     private static final int LOOK_UPS = 2;
     private static final int REVOKED_RETRY_MS = 60_000;
 
@@ -43,12 +44,16 @@ final class OpenTitles {
         record Nothing(String why) implements Found {}
     }
 
+    /** The players of a channel that tuned in during one edition. */
+    private record Audience(String name, int since) {}
+
     private final SegmentFetcher fetcher;
     private final Segments segments;
     private final Memory memory;
     private final NumberingFile numberings;
     private final long capacityBytes;
     private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
+    private final SequencedMap<Audience, Integer> reached = new LinkedHashMap<>();
     private final Object unpacking = new Object();
 
     /**
@@ -183,12 +188,35 @@ final class OpenTitles {
 
     /** A live player follows its channel from edition to edition, but not past an end. */
     private Title followed(int since, Title newest, Patience patience) throws Unavailable, InterruptedException {
-        Title first = since < newest.id() ? fetcher.catalog().title(since) : null;
-        if (first != null && first.live() && first.name().equals(newest.name())) {
-            // After a takeover the old index may be out of reach, and the channel has to play on.
-            open(first).learnEnd(patience, !newest.live());
+        Audience audience = new Audience(newest.name(), since);
+        for (int id = advance(audience, since); id < newest.id(); id++) {
+            Title edition = fetcher.catalog().title(id);
+            if (edition != null && edition.name().equals(newest.name())) {
+                advance(audience, id);
+                if (!edition.live() || hasEnded(edition, newest, patience)) {
+                    return firstEnded(since, edition);
+                }
+            }
         }
+        advance(audience, newest.id());
         return firstEnded(since, newest);
+    }
+
+    private boolean hasEnded(Title replaced, Title newest, Patience patience) throws Unavailable, InterruptedException {
+        OpenTitle opened = open(replaced);
+        // After a takeover the old index may be out of reach, and the channel has to play on.
+        opened.learnEnd(patience, !newest.live());
+        return opened.hasEnded();
+    }
+
+    /** Notes that these players have come as far as this edition, and returns the furthest that they have come. */
+    private synchronized int advance(Audience audience, int id) {
+        int furthest = Math.max(id, reached.getOrDefault(audience, id));
+        reached.putLast(audience, furthest);
+        if (reached.size() > MOST_AUDIENCES) {
+            reached.pollFirstEntry();
+        }
+        return furthest;
     }
 
     private synchronized Title firstEnded(int since, Title newest) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.FallbackUrl;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.LiveChannel;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,9 +42,6 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restarted gateway looks only at the edition of tuning in",
-            withExceptions = AssertionError.class)
     void aPlayerThatFollowedATakeoverStaysWithItsEndThroughARestart() throws Exception {
         running.remove(goOnAir());
         String rung = lastUri("top.m3u8");
@@ -62,6 +61,63 @@ class ChannelPlayerTest extends ChannelStage {
         cluster.restartGateway(null);
 
         assertThat(cluster.text("tv/" + lastUri(rung))).as("after the restart").isEqualTo("b 300 2");
+    }
+
+    @Test
+    void anEndThatCameBetweenTwoReloadsIsNotPassed() throws Exception {
+        goOnAir();
+        String rung = lastUri("top.m3u8");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("b");
+        Thread.sleep(250); // Reloads that are closer together share an index.
+
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("a 300 2");
+    }
+
+    @Test
+    void aPlayerThatFollowedItsChannelIntoARecordingStaysThere() throws Exception {
+        running.remove(goOnAir());
+        String rung = lastUri("top.m3u8");
+        for (String name : List.of("b", "c")) {
+            encoder = new ScriptedEncoder(folder.resolve(name), name);
+            encoder.ladder(HIGH, LOW);
+            encoder.segment(0, HIGH, LOW);
+            encoder.end(HIGH, LOW);
+            cluster.publish(encoder.folder.resolve("top.m3u8"), "tv");
+
+            assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("b 300 0");
+        }
+    }
+
+    @Test
+    void editionsThatWereReplacedWithoutAnEndAreAskedForOnceHoweverManyTheyAre() throws Exception {
+        goOnAir();
+        String rung = lastUri("top.m3u8");
+        for (int edition = 1; edition <= 12; edition++) {
+            replaceWith("e" + edition);
+        }
+        cluster.refuses = key -> SegmentKey.title(key) % 5 == 0;
+        cluster.restartGateway(null);
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("e12 300 2");
+
+        cluster.asked.clear();
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("e12 300 2");
+        assertThat(cluster.asked).allMatch(key -> SegmentKey.title(key) == 12);
+    }
+
+    @Test
+    @ExpectedToFail(value = "that is how a takeover looks", withExceptions = AssertionError.class)
+    void anEndWhoseIndexIsOutOfReachIsNotPassed() throws Exception {
+        goOnAir();
+        String rung = lastUri("top.m3u8");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("b");
+        cluster.refuses = key -> SegmentKey.title(key) == 0;
+        cluster.restartGateway(null);
+
+        assertThat(new String(cluster.get("tv/" + rung).body(), UTF_8)).doesNotContain("hearthcast-edition=1");
     }
 
     @Test
@@ -99,6 +155,13 @@ class ChannelPlayerTest extends ChannelStage {
             encode(segment, HIGH, LOW);
         }
         return channel;
+    }
+
+    private void replaceWith(String name) throws Exception {
+        running.clear();
+        encoder = new ScriptedEncoder(folder.resolve(name), name);
+        encoder.ladder(HIGH, LOW);
+        goOnAir();
     }
 
     private String lastUri(String playlist) throws Exception {
