@@ -16,9 +16,4 @@ Its first replaces `SourceBytesTest.aPackageThatIsEncryptedAnewBeforeAnySizeIsAs
 
 **Cost.** One more reading of such a package's manifests. If a key's URL has changed by then, each size is asked for twice.
 
-**Left.** If only a key's URL is new in the playlist, two changes still look like a new stamp:
-
-- Every segment is replaced before its size is asked for, and the playlist only after its second reading. `aPackageWhosePlaylistIsReplacedLongAfterItsSegmentsIsRefused` is expected to fail.
-- By reading, a package with sample encryption, at a source without ETags or dates, is replaced between the second reading and its first segment.
-
-The pattern refused both for some URLs, such as short ones, and e04b115a published both.
+**Since.** That adopted too much. [second_reading_publishes_slate](second_reading_publishes_slate.md) has the present rules, the tests' present names, and what is left.

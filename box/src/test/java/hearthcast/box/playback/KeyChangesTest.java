@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -31,14 +32,17 @@ class KeyChangesTest extends PackageStage {
                 "keys/9f3b7c1e5a2d48e",
                 "k?at=170000000"
             })
-    void aPackageThatIsEncryptedAnewBeforeAnySizeIsAskedForGetsItsNewPlaylist(String key) throws Exception {
+    void aKeyThatChangesOnceJustAsThePackageIsFirstReadRefusesItOnce(String key) throws Exception {
         cdn.script = ask -> ok(
                 ask.name().equals("a.ts")
                         ? media("under 2")
                         : keyed(key + Math.min(2, lists.incrementAndGet()), "a.ts"),
                 "ETag: same");
-        publish(edition("/v.m3u8"));
 
+        // The segments may as well be the old ones still.
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+        assertThat(cluster.titles).isEmpty();
+        publish(edition("/v.m3u8"));
         assertThat(cluster.text("show/v.m3u8")).contains("https://keys.invalid/" + key + "2\"");
         assertThat(played("v.m3u8")).containsExactly(media("under 2"));
     }
@@ -99,7 +103,6 @@ class KeyChangesTest extends PackageStage {
     }
 
     @Test
-    @ExpectedToFail(value = "any second reading with other keys is adopted", withExceptions = AssertionError.class)
     void aPackageWhosePlaylistIsReplacedBeforeItsSegmentsIsRefused() {
         cdn.script = ask -> ok(
                 ask.name().equals("a.ts")
@@ -114,7 +117,6 @@ class KeyChangesTest extends PackageStage {
     }
 
     @Test
-    @ExpectedToFail(value = "any second reading with other keys is adopted", withExceptions = AssertionError.class)
     void aSlateThatFollowsAPlaylistsOnlyReadingIsNotPublished() throws Exception {
         cdn.script = ask -> ask.name().endsWith(".ts")
                 ? ok(media(ask.name()), "ETag: same")
@@ -124,7 +126,92 @@ class KeyChangesTest extends PackageStage {
         assertThat(played("v.m3u8")).containsExactly(media("a.ts"));
     }
 
-    private static String keyed(String key, String segment) {
-        return playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key + "\"\n", segment);
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "half-written", "preview", "encrypted slate"})
+    void aSecondReadingThatLacksSegmentsIsNotPublished(String second) throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok(media(ask.name()), "ETag: same")
+                : ok(
+                        switch (lists.incrementAndGet() == 2 ? second : "") {
+                            case "empty" -> "#EXTM3U\n";
+                            case "half-written" -> keyed("k?at=2", "a.ts").replace("#EXT-X-ENDLIST\n", "");
+                            case "preview" -> keyed("k?at=2", "a.ts");
+                            case "encrypted slate" -> keyed("other", "slate.ts");
+                            default -> keyed("k?at=" + lists, "a.ts", "b.ts");
+                        });
+        publish(edition("/v.m3u8"));
+
+        assertThat(played("v.m3u8")).containsExactly(media("a.ts"), media("b.ts"));
+    }
+
+    @Test
+    void aShorterFilmThatTakesTheSameNamesBeforeAnySizeIsAskedForIsRefused() {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok(media(ask.name()), "ETag: same")
+                : ok(lists.incrementAndGet() == 1 ? keyed("1", "a.ts", "b.ts") : keyed("2", "a.ts"));
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @Test
+    void aSignedKeyThatChangesBeforeAnySizeIsAskedForIsPublishedWithItsSegments() throws Exception {
+        cdn.script = ask -> ask.name().equals("a.ts")
+                ? ok(media("under 2"), "ETag: same")
+                : ok(keyed(Math.min(2, lists.incrementAndGet()) + "?at=" + lists, "a.ts"));
+        publish(edition("/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8")).contains("https://keys.invalid/2?at=");
+    }
+
+    @Test
+    void aStampInSecondsThatTurnsJustAsThePackageIsFirstReadIsNoChange() throws Exception {
+        cdn.script = ask -> ask.name().equals("a.ts")
+                ? ok(media("video"), "ETag: same")
+                : ok(keyed("k?at=" + (lists.incrementAndGet() == 1 ? 0 : System.currentTimeMillis() / 1000), "a.ts"));
+        publish(edition("/v.m3u8"));
+
+        assertThat(played("v.m3u8")).containsExactly(media("video"));
+    }
+
+    @Test
+    void eachSessionMayHaveItsOwnKeyAndSegments() throws Exception {
+        cdn.script = ask -> ask.name().equals("a.ts")
+                ? ok(media("under " + ask.query().substring("sig=".length())))
+                : ok(keyed("k" + lists.incrementAndGet(), "a.ts?sig=" + lists));
+        publish(edition("/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8")).contains("https://keys.invalid/k2\"");
+        assertThat(played("v.m3u8")).containsExactly(media("under 2"));
+    }
+
+    @Test
+    void aNewIvIsAChangeEvenIfTheKeysUrlIsOtherAtEveryReading() {
+        cdn.script = ask -> ask.name().equals("a.ts")
+                ? ok(media("under 1"), "ETag: same")
+                : ok(playlist(
+                        "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/k?at=%d\",IV=0x%032d\n"
+                                .formatted(lists.incrementAndGet(), Math.min(2, lists.get())),
+                        "a.ts"));
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAMPLE-AES, 600, false", "SAMPLE-AES, 600, true", "AES-128, 0, true"})
+    void aPackageThatIsEncryptedAnewJustBeforeItsFirstSegmentIsRefused(String method, int clear, boolean isSigned) {
+        AtomicInteger key = new AtomicInteger(1);
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("c".repeat(clear) + key)
+                        : keyed(key + (isSigned ? "?at=" + lists.incrementAndGet() : ""), "a.ts")
+                                .replace("AES-128", method));
+        Edition edition = edition("/v.m3u8");
+        key.set(2);
+
+        assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
+    }
+
+    private static String keyed(String key, String... segments) {
+        return playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key + "\"\n", segments);
     }
 }

@@ -137,11 +137,11 @@ public final class Edition {
         source = new PackageFiles(input, false);
         source.tellTo(notices::add);
         access = input.access();
-        List<Presentation> presentations = withKeysOfTheFiles(
-                input,
-                source.tops().stream()
-                        .map(top -> take(top, source.readTop(top)))
-                        .toList());
+        List<Presentation> first = source.tops().stream()
+                .map(top -> take(top, source.readTop(top)))
+                .toList();
+        NamedKeys named = new NamedKeys(source, first);
+        List<Presentation> presentations = withKeysOfTheFiles(input, first, named);
         List<Reference> others =
                 presentations.stream().flatMap(one -> one.others().stream()).toList();
         others.stream().filter(other -> other.kind() == Kind.KEY).forEach(this::addKey);
@@ -168,8 +168,7 @@ public final class Edition {
         }
         addPart(TrackLayout.INDEX_TRACK, index.length, () -> index, null);
         source.tellTo(_ -> {});
-        readings =
-                new SteadyReading(entry(), parts.size(), () -> contents, new NamedKeys(source, presentations)::compare);
+        readings = new SteadyReading(entry(), parts.size(), () -> contents, named::compare);
     }
 
     /** The path of the first top manifest, under the title's URL. */
@@ -260,14 +259,14 @@ public final class Edition {
     }
 
     /**
-     * A fetched package may have been encrypted anew between its manifests and its sizes. So if they now name other keys, the
-     * new reading is published, and its files are held to what they were before it.
+     * A fetched package may have been encrypted anew between its manifests and its sizes. So if they now list the same files
+     * under other keys, the new reading is taken, and its files are held to what they were before it.
      */
-    private List<Presentation> withKeysOfTheFiles(Input input, List<Presentation> first) {
-        NamedKeys named = new NamedKeys(source, first);
+    private List<Presentation> withKeysOfTheFiles(Input input, List<Presentation> first, NamedKeys named) {
         if (access.hosts().isEmpty() || named.isEmpty()) {
             return first;
         }
+        named.sample(first);
         // Files are named in the order in which they are met, so this reading shares nothing with the first.
         PackageFiles again = new PackageFiles(input, false);
         List<String> told = new ArrayList<>();
@@ -278,7 +277,7 @@ public final class Edition {
         } catch (BadInput | UncheckedIOException _) {
             return first; // A manifest's URL may work only once.
         }
-        if (named.areAllIn(second)) {
+        if (!named.adopt(again, second)) {
             return first;
         }
         Map<String, File> earlier = Map.copyOf(files);
