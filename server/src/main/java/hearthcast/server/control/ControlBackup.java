@@ -2,7 +2,8 @@ package hearthcast.server.control;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
-import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
@@ -49,13 +50,23 @@ public final class ControlBackup {
             throw new BadInput(file + " is a backup of another cluster");
         }
         try (AdminClient client = AdminClient.onlooker(cluster)) {
-            if (!ServerSurvey.of(client, cluster.spec().controls(), ANSWER_TIMEOUT)
-                    .answers()
-                    .isEmpty()) {
+            if (cluster.spec().controls().stream().anyMatch(replica -> answers(client, replica))) {
                 throw new BadInput("control is running; stop all three replicas before restoring");
             }
         }
         return Refounding.found(dataDirs, _ -> ControlState.fromBackup(content.state));
+    }
+
+    /** One that refuses the caller's token or certificate has answered too. */
+    private static boolean answers(AdminClient client, Server replica) {
+        try {
+            client.withTimeout(ANSWER_TIMEOUT).get(replica, "/status", ServerStatus.class);
+            return true;
+        } catch (Unauthorized _) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static byte[] encode(UUID cluster, ControlState.Image state) throws IOException {

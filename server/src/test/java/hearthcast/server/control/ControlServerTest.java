@@ -290,6 +290,21 @@ class ControlServerTest {
     }
 
     @Test
+    void replicasOnOtherHostsThatRefuseTheTokenAreNotTakenForStopped() throws Exception {
+        Path backup = temp.resolve("control.backup");
+        ControlBackup.save(control, backup);
+        Files.writeString(dir.path().resolve("keys/admin.token"), ClusterDir.randomToken());
+        Map<Server, Path> replica = Map.of(dir.spec().controls().getFirst(), temp.resolve("unlocked"));
+
+        assertThatThrownBy(() -> ControlBackup.restore(backup, dir, replica)).hasMessageContaining("is running");
+        assertThat(temp.resolve("unlocked")).doesNotExist();
+
+        cluster.stopControl();
+        ControlBackup.restore(backup, dir, replica);
+        assertThat(temp.resolve("unlocked")).isNotEmptyDirectory();
+    }
+
+    @Test
     void aDamagedOrForeignBackupRestoresNothing() throws Exception {
         Path backup = temp.resolve("control.backup");
         ControlBackup.save(control, backup);
