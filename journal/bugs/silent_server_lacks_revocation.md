@@ -11,8 +11,17 @@ The change is stored either way. `rotate-keys --retire --stolen` was among them 
 
 **Cost.** A script that runs them while a server is down now sees a failure.
 
-**Left open.** A model tester of the fixes saw that a repeated `purge` finds no such title and exits with 2, so only `status` says that it has arrived. Control keeps a purged title's id and not its name, and cannot tell
-a repeat from a mistyped name, which must fail. Keeping the names would change the catalogue's pages, and was not tried. `InForceTest.aPurgeThatASilentServerFailed...` is expected to fail.
+**A regression.** A repeated `purge` then exited with 2. That is [fixed](repeated_purge_is_refused.md).
+
+**Left open: `set` and `apply`.** They name a silent server and exit with 0. The manual allows that (C1), and a row in 0.3.0's changelog does not (C3); 0.3.0 itself did as the manual says.
+Making both need every server takes four lines, and was tried. `InForceTest.setAndApplyFailWhileAServerIsSilent` then passed, and 4 of `ReshapeTest`'s 6 failed. It was undone:
+
+- The manual adds a ledger group by running `apply` first and starting its replicas afterwards, so that `apply` would always fail. Sparing the servers that a command adds is not enough, since
+  `apply` may be repeated, and control does not record which servers have ever run.
+- For `set` alone the fix works, and was not kept. The runbook raises the cap and turns uploads on in an outage, and the manual lets a lower cap pass without a minority of schedulers and ledger replicas.
+  Scripts written to either would stop at a change that had been made, for a server that takes it up when it returns. Where silence could break the cap, `set` fails already.
+
+A script that needs C3 can run `status` afterwards, which fails while any server is silent or stale. The test is expected to fail.
 
 **Tests.** `InForceTest.whatShutsAHomeOrATitleOutFailsWhileAServerIsSilent`, seen to fail first. `onlyAnIdThatWasGivenOutCanBeRevoked` revoked with only control running, and now starts the other servers.
 `MonitoringTest.theDemoStartsWithATinyCap...` purges while the origin is dead, and now asks that the change is stored, as it did for the cap.

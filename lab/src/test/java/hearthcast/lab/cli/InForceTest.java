@@ -154,13 +154,30 @@ class InForceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "control keeps no name of a purged title", withExceptions = AssertionError.class)
     void aPurgeThatASilentServerFailedPassesWhenItIsRepeated() throws IOException {
         cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "twice"));
-        run("purge --title twice");
+        assertThat(run("purge --title twice").status()).isOne();
+        Program tooEarly = run("purge --title twice");
+        assertThat(tooEarly.status()).isOne();
+        assertThat(tooEarly.err()).contains("origin-0");
         cluster.followAll(running);
+        assertThat(run("purge --title mistyped").status()).isEqualTo(2);
 
         assertThat(run("purge --title twice").status()).isZero();
+        assertThat(run("purge --title twice").status()).isEqualTo(2);
+    }
+
+    @Test
+    void aRepeatedPurgeAlsoTakesWhatWasPublishedMeanwhile() throws IOException {
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "back"));
+        assertThat(run("purge --title back").status()).isOne();
+        int later = cluster.control().allocateTitles(1);
+        cluster.control().commit(TestCluster.title(later, "back"));
+        cluster.followAll(running);
+
+        run("purge --title back").output();
+
+        assertThat(cluster.control().listing().isPurged(later)).isTrue();
     }
 
     @Test

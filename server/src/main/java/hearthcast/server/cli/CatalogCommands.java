@@ -1,15 +1,20 @@
 package hearthcast.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
 import hearthcast.client.hls.FallbackUrl;
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.PopularityFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -139,9 +144,32 @@ public final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            control.awaitPlayers(control.purge(title));
-            say("Purged " + title + ". Origins and boxes that are offline delete it when they return.");
-            return DONE;
+            // Control forgets a purged name, so only this note tells a repeat from a mistyped name.
+            Path note = cluster.path().resolve("purge-" + Sha256.hex(title.getBytes(UTF_8)) + ".unfinished");
+            long version = Files.exists(note) ? control.purgeAgain(title) : control.purge(title);
+            int status = INCOMPLETE;
+            try {
+                control.awaitPlayers(version);
+                status = spread(
+                        control,
+                        version,
+                        "Purged " + title + ". Origins and boxes that are offline delete it when they return.");
+                return status;
+            } finally {
+                update(note, status);
+            }
+        }
+
+        private void update(Path note, int status) {
+            try {
+                if (status == DONE) {
+                    Files.deleteIfExists(note);
+                } else {
+                    DurableFiles.write(note, (title + "\n").getBytes(UTF_8));
+                }
+            } catch (IOException e) {
+                warn("cannot note whether this purge is finished; `hearthcast status` passes once it is: " + e);
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 /** The catalogue's rules. A command is checked in full before it changes anything. The apply thread owns it. */
 final class CatalogRules {
     static final int MAX_PUBLISHED = 200_000;
+    static final String NO_SUCH_TITLE = "no title named ";
     private static final int MAX_NAME_CHARS = 255;
     private static final int MAX_FINGERPRINT_CHARS = 64;
 
@@ -391,7 +392,7 @@ final class CatalogRules {
     private Title published(String name) {
         Title title = named.get(name);
         if (title == null) {
-            throw new BadInput("no title named '" + name + "' is published");
+            throw new BadInput(NO_SUCH_TITLE + "'" + name + "' is published");
         }
         return title;
     }

@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.admin.Unauthorized;
@@ -151,6 +152,18 @@ public final class ControlClient implements AutoCloseable {
     /** Unpublishes, and marks every edition of this name for deletion. */
     public long purge(String name) throws IOException {
         return change(new Command.Purge(name));
+    }
+
+    /** The same for a name that is known to have been purged, of which nothing may be left. */
+    public long purgeAgain(String name) throws IOException {
+        try {
+            return purge(name);
+        } catch (BadInput refusal) {
+            if (!String.valueOf(refusal.getMessage()).startsWith(CatalogRules.NO_SUCH_TITLE)) {
+                throw refusal;
+            }
+            return change(new Command.Barrier());
+        }
     }
 
     /** Sets yesterday's share of all requests for each title named. */
