@@ -78,7 +78,7 @@ Each is a model tester's suspicion. A verdict is from reading unless it names a 
 | `restore --index` needs the admin token; `export --period` takes another cluster's file | [Fixed](../bugs/foreign_payout_is_exported.md) |
 | A backup saved as `payouts/X.zip` stops `close` | No broken promise: it names the file as unusable |
 | A late server undoes a routine `--retire` | [Fixed](../bugs/late_server_loses_drain.md) |
-| Emptied servers count as heard, so control resumes on the backup's cap and keys while all that know better are away | True, and not changed. The manual says that it resumes once most have answered, and that the rest's changes return with them. Until then a lower cap or a revocation is not in force. Counting only servers with a directory would close that, and need `control resume` after every loss of a site. |
+| Emptied servers count as heard, so control resumes on the backup's cap and keys while all that know better are away | [Fixed](../bugs/restored_control_undoes_cap.md) later. Old disks still count. |
 | An empty replica of a group that the backup lacks is then founded blank | True by reading, and not changed. It passes for an old disk, and takes what any other replica has. If all three are empty, the group starts anew without `--all-lost`. |
 | `restore` renames `replica/`, which may be a mount point or a link | Not run. A mount point should fail before anything has moved, and a link loses no data. |
 | A restore gives the backup's edition the later edition's fallback | No broken promise: a fallback is set for a name, `set` stays in force, and what a fallback holds is outside the promises |

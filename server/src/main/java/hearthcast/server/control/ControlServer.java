@@ -51,7 +51,7 @@ public final class ControlServer implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
     private static final String AWAITS_SERVERS =
-            "restored or recovered, and waiting for the other servers to say what it has lost; start most of them,"
+            "restored or recovered, and waiting for the other servers to say what it has lost; start them,"
                     + " or if they are gone for good, run `hearthcast control resume`";
     private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
     private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);

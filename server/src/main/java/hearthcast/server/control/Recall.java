@@ -81,7 +81,8 @@ final class Recall implements AutoCloseable {
 
     /**
      * Resumes from the newest directory that the servers have, or from its own if they have no newer. A few may be the
-     * stale ones, so it waits for most. The rest keep theirs until {@link #afterSetback} has taken it in.
+     * stale ones, so it waits for most, leaving out those that say they have none. The rest keep theirs until
+     * {@link #afterSetback} has taken it in.
      */
     void afterLoss(ControlState.Image left) throws IOException, InterruptedException {
         ControlState.View ours = left.view();
@@ -93,7 +94,12 @@ final class Recall implements AutoCloseable {
         int answered = count(servers(ours).stream()
                 .filter(server -> !unheard.contains(server))
                 .toList());
-        if (!isWaived && !quorum.isMet(answered, asked, System.nanoTime())) {
+        int holders = count(survey.answers().entrySet().stream()
+                .filter(answer -> answer.getValue().sum(Rollout.VERSION) > 0)
+                .map(Map.Entry::getKey)
+                .toList());
+        int away = asked - answered;
+        if (!isWaived && !quorum.isMet(holders, holders + away, System.nanoTime())) {
             return;
         }
         long heard = ours.version();

@@ -155,9 +155,11 @@ class RecallTest {
                 .filter(server -> server.role() == Role.LEDGER || server.role() == Role.SCHEDULER)
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<TestCluster.Follower> started : others.stream()
+            List<Future<TestCluster.Follower>> empty = others.stream()
                     .map(server -> threads.submit(() -> cluster.follow(server)))
-                    .toList()) {
+                    .toList();
+            control.resume();
+            for (Future<TestCluster.Follower> started : empty) {
                 running.add(started.get());
             }
         }
@@ -221,9 +223,6 @@ class RecallTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "emptied servers count among the most that it waits for",
-            withExceptions = AssertionError.class)
     void aLoweredCapHoldsThroughARestoreWhileTheOnlyServerThatKeptItsDiskIsAway() throws Exception {
         ControlBackup.save(control, backup);
         try (Resources before = new Resources()) {
@@ -240,9 +239,53 @@ class RecallTest {
         DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
 
         cluster.restoreControl(backup);
+        try (ControlClient impatient = new ControlClient(dir, Duration.ofSeconds(10))) {
+            assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+        }
+        running.add(cluster.follow(dir.spec().ledgers().getFirst()));
         origin.awaitListed();
 
         assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(1_000);
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000);
+    }
+
+    @Test
+    void aRestoreGoesOnOnceEveryServerHasAnsweredThoughAllAreEmpty() throws Exception {
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        cluster.stopControl();
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() != Role.CONTROL) {
+                beginEmpty(server);
+            }
+        }
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().titleNamed("film")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an old disk looks like one that missed nothing", withExceptions = AssertionError.class)
+    void aLoweredCapHoldsThroughARestoreWhileMostServersAreOnOldDisks() throws Exception {
+        ControlBackup.save(control, backup);
+        Listing old = control.listing();
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        for (Server server : dir.spec().servers()) {
+            if (server.role() == Role.SCHEDULER || server.role() == Role.LEDGER) {
+                TestCaches.plant(old, dir, dir.dataDir(server), true);
+                running.add(cluster.follow(server));
+            }
+        }
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000);
     }
 
     @Test
