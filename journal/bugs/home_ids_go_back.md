@@ -10,5 +10,7 @@ at their restores. `revoke` also refused the first run's homes as never enrolled
 **Fix.** Each restore's `Gap`, which servers keep, records where the ids went on. A later restore starts above every gap that its backup lacks, by as much as a first restore skips at least.
 
 **What remains.** If every server's directory is lost too, only the backup's age keeps two runs apart, as for [titles](title_id_used_twice.md).
+Two backups that are restored at equal ages then give out the same ids. `ControlStateTest.blindRestoresOfTwoBackupsAtOneAge...` shows it, and is expected to fail.
+Counting serials from a fixed date, and not from the backup, should close it while calendars are right. That was not built or tried.
 
 **Test.** `RecallTest.homesIdsGoOnAboveThoseOfAnEarlierRestoreOfAnOlderBackup`, seen to fail first.

@@ -12,3 +12,4 @@
 
 **init_fails_on_shared_folder.** A model tester of the fixes found that this fix made `init` fail on a FUSE mount, which like NFS keeps a deleted file while it is open, so the draft could not be removed under its lock.
 It is now removed afterwards, and a failure to do so only warns. No unit test can mount such a folder.
+`ClusterDirTest.aDraftThatCannotBeDeletedDoesNotFailInit` leaves a path in the draft that is too long to delete, and was seen to fail with the warning made an error. It does not check that the lock goes first.

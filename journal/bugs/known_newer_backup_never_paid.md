@@ -12,4 +12,9 @@ three hosts agree without talking, and two restores of one file differ. `restore
 
 **What is left.** Restores by earlier releases left no mark, so only their counts are compared. With no `latest.backup` at all, the operator's `--paid` is believed.
 
+**Why no fix is possible for those.** Take a newer backup with leases 0 and 1 of a grant, and a close with three leases up to 3. If the close followed the restore of an older backup, it paid 0, 2 and 3.
+If it followed from the newer one, it paid 0, 1 and 3, and 2 was never proven. An earlier release stores only the count, the sum and the highest lease, so with leases of one size its file is the same in both cases.
+Paying lease 1 is right in the first and pays twice in the second. Refusing every such pair would stop the ordinary restore of an earlier release's backup, and still could not say what is owed.
+`ReconcilerTest.aNewerBackupIsRefusedOrPaidAfterAnEarlierReleaseRestoredAnOlderOne` is expected to fail.
+
 **Tests.** `ReconcilerTest.aBackupIsNotWithinACloseThatFollowedTheRestoreOfAnOlderOne` and `LedgerRestoreTest.aBackupThatTheLastCloseDidNotFollowFromIsRefused`.

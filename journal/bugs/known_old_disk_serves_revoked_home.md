@@ -14,4 +14,9 @@ A ledger replica does not wait: it commits nothing without another replica, whos
 
 **Cost.** A scheduler that restarts with control and most servers out of reach serves nobody until they return. An old copy can still pass if most servers have one, and control is down.
 
+**Why that stays open.** Every disk in reach is then from before the `revoke`. The scheduler sees exactly what it would after a power cut in which nothing was revoked and one host stayed off, so it must
+serve in both cases or in neither. Serving in neither is a fix, and was not made: with one control replica's host off, the other two cannot start, and no home could play until it was back.
+That breaks the promise that viewing goes on without control, in a far likelier fault. The revocation is in force again as soon as control or any server that knows of it answers.
+`DirectorySyncTest.aRevocationHoldsWhileControlIsDownAndMostServersAreOnOldDisks` is expected to fail.
+
 **Test.** `DirectorySyncTest.aSchedulerWhoseDiskMayBeOldGivesNoGrantsUntilMostServersHaveAnswered`, seen to fail first.

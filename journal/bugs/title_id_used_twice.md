@@ -37,8 +37,17 @@ A note in the cluster's folder or beside the backup is lost in just the disaster
 
 **Its cost.** After a blind restore of a day-old backup, one new title every two seconds until a backup is taken, and 1 MB more in each catalogue.
 
-**Left.** The older file is restored blindly again, though a newer one lifted its ceiling; or every server returns with a directory from before the first restore. Only the salt would rule those out.
-`anOlderBackupThatIsRestoredAgain...` shows the first, and is expected to fail.
+**Left open,** in three forms, each with a test in `ControlStateTest` that is expected to fail:
+
+| Form | Test |
+|---|---|
+| The older file is restored blindly again, though a newer one lifted its ceiling | `anOlderBackupThatIsRestoredAgain...` |
+| Every server returns with a directory from before the first restore | `aSecondRestoreAmongServersOnDisks...` |
+| Two backups are restored blindly in turn. Each skip counts from its own backup, so the second may start at or below the first's ids; at equal ages it starts on them. | `blindRestoresOfTwoBackupsAtOneAge...` |
+
+In each, nothing that the second restore can read depends on what the first gave out, so no choice of ids is safe unless ids are paced by the calendar for good. The two fixes above were attempts at that, and only narrowed it.
+Two whole fixes exist, and neither was built. Pacing every cluster by a common calendar would spend the 8M ids whether or not titles are published, and hold every library's upload to that pace.
+The salt needs a new version of the protocol, which would shut out every home of 0.3.0. Retiring the manifest key after such a restore prevents the wrong bytes, but the operator has to know to do it.
 
 `aSecondRestoreStartsAboveALargeLibrary...` was expected to fail. It now says that only the second restore is blind, and asks for 200,000 ids where it asked for 10,000. `aBlindRestoreGivesOutNoId...` is
 the same story with both blind, and `RecallTest.aRestoreThatNoServerCanTellOfIds...` runs the ceiling on replicas. Those two were written with the fix.

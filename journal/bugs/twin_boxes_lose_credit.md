@@ -26,7 +26,15 @@ alive, so a fourth copy would go on losing. It remains as the second defence. Ha
 
 **Left open.** Twins that cannot reach the same shard learn of each other only from an expiry, and the overtaken one loses what it had earned in that term. The same goes for a call that is lost,
 and for a box that is off, with receipts on its disk, when its copy first lends: to the ledger that is one box with an old disk.
-The ledger would have to remember two terms of runs for every box that has restarted. `CreditTest.aTwinAtAnotherShardExpiresNoReceipt` is expected to fail.
+`CreditTest.aTwinAtAnotherShardExpiresNoReceipt` is expected to fail.
 So is `TwinsTest.copiesAtDifferentShardsTogetherKeepToTheSlotsOfOne`, in which two copies with 2 slots run 4 uploads.
+
+**Tried for that credit.** Making every start a blind one takes one line. That test then passed, as did the rest of `TwinsTest` and `CreditTest`, but for one that asks for ordinary terms. It was not kept.
+It gives every box a second record, which doubles the ledger's memory, and holds every box to 27 open grants where it may now have 1,019. Nor does it close the bug: the ledger keeps two starts alive,
+so the first box's receipts would still expire once its copy had started twice.
+
+A whole fix exists, and was not built: the ledger would keep the marks of every term of every box for as long as a box may be off, which has no bound, in a new format of its log and snapshots.
+With less, it cannot tell the first box's old receipts from a replay, and must expire them or risk paying twice. Having a box notice by its folder's inode that it is a copy was also considered.
+That misses a cloned disk, and takes a moved folder for a twin.
 
 **Tests.** `TwinsTest`, in which 17 of 80 and 78 of 240 receipts were credited before the fix, and `CreditTest.aBoxThatATwinAtAnotherShardOvertakesLosesOnlyWhatItHeldThen`, also seen to fail first. The script and its control held on the fix.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whose a directory is: which cluster's, which restore's, which process's and which user's. */
 @Timeout(180)
@@ -49,6 +50,19 @@ class ProvenanceTest {
                         OTHER, Group.NAME, 0, own.dir(), own.listen(), own.members(), own.tls(), 1, Group.RECOVER)))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    @ExpectedToFail(value = "earlier releases wrote no cluster's id", withExceptions = AssertionError.class)
+    void directoryThatAnEarlierReleaseRanInAnotherClusterIsRefused() throws Exception {
+        group.startAll();
+        group.stop(0);
+        ReplicaConfig own = group.config(0);
+        Files.delete(own.dir().resolve("cluster"));
+
+        assertThatThrownBy(() -> group.start(new ReplicaConfig(
+                        OTHER, Group.NAME, 0, own.dir(), own.listen(), own.members(), own.tls(), 1, Group.RECOVER)))
+                .isInstanceOf(BadInput.class);
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerRestoreTest extends LedgerStories {
     /**
@@ -253,6 +254,15 @@ class LedgerRestoreTest extends LedgerStories {
 
         cluster = other;
         assertThat(refusal("restore", backup)).contains("is a ledger backup of cluster");
+    }
+
+    @Test
+    @ExpectedToFail(value = "that release's files name no cluster", withExceptions = AssertionError.class)
+    void anEarlierReleasesBackupOfAnotherClusterIsRefused() throws Exception {
+        start(1);
+        stopLedger();
+
+        refusal("restore", EARLIER.resolve("unreconciled.zip").toString());
     }
 
     @Test

@@ -2,6 +2,7 @@ package hearthcast.server.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
@@ -19,6 +20,7 @@ import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +133,30 @@ class ClusterDirTest {
                 (_, _) -> assertThatThrownBy(() -> NewCluster.init(temp, spec)).hasMessageContaining("in use"));
 
         assertThat(made.adminHashes().match(made.adminToken())).isTrue();
+    }
+
+    /** As on NFS and FUSE, which keep a deleted file while it is open. Here a path is too long to delete. */
+    @Test
+    void aDraftThatCannotBeDeletedDoesNotFailInit() throws IOException {
+        Path kept = Files.createDirectories(temp.resolve(".init/kept"));
+        Path outer = temp.resolve("outer");
+        String name = "n".repeat(250);
+        for (int depth = 0; depth < 20; depth++) {
+            Files.move(kept, Files.createDirectory(outer).resolve(name));
+            Files.move(outer, kept);
+        }
+        try {
+            assertThatCode(() -> NewCluster.init(temp, spec)).doesNotThrowAnyException();
+
+            assertThat(kept).exists();
+            ClusterDir made = ClusterDir.open(temp);
+            assertThat(made.adminHashes().match(made.adminToken())).isTrue();
+        } finally {
+            while (Files.exists(kept.resolve(name))) {
+                Files.move(kept.resolve(name), outer);
+                Files.move(outer, kept, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.Publication;
 import hearthcast.client.directory.RetiredKey;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -447,6 +449,49 @@ class ControlStateTest {
 
         assertThat(new Skips(backup, losses, backedUpMs + 4_200_000, false, new Random(1)).nextTitle())
                 .isGreaterThanOrEqualTo(restored.nextTitle());
+    }
+
+    @Test
+    @ExpectedToFail(value = "each skip counts from its own backup", withExceptions = AssertionError.class)
+    void blindRestoresOfTwoBackupsAtOneAgeGiveOutOtherIds() {
+        List<Skips> restores = Stream.of(1_800_000_000_000L, 1_800_086_400_000L)
+                .map(backedUpMs -> {
+                    ControlState.Image backup = state.toBackup(backedUpMs);
+                    Losses losses = ControlState.fromBackup(backup).losses();
+                    return new Skips(backup, losses, backedUpMs + 172_800_000, true, new Random(1));
+                })
+                .toList();
+
+        assertSoftly(softly -> {
+            softly.assertThat(restores).map(Skips::nextTitle).doesNotHaveDuplicates();
+            softly.assertThat(restores).map(each -> each.nextSerial(settings())).doesNotHaveDuplicates();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "a takeover is checked before the log", withExceptions = AssertionError.class)
+    void aTakeoverThatFollowsAnUnpublishIntoTheLogBringsNoChannelBack() {
+        run(new Command.Publish(title(begin("tv", ""), "tv")));
+        Title takeover = title(begin("tv", Publication.TAKEOVER + "standby"), "tv");
+        CatalogRules.checkTakeover(takeover, state.view().pages());
+
+        run(new Command.Unpublish("tv"));
+        run(new Command.Publish(takeover));
+
+        assertThat(page().titles()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the publisher looks before it discards", withExceptions = AssertionError.class)
+    void aDiscardThatTwoPublishesOvertakeDeletesNoEdition() {
+        int shared = begin("film", "v1");
+        assertThat(page().drafts()).containsKey(shared);
+
+        run(new Command.Publish(title(shared, "film")));
+        run(new Command.Publish(title(begin("film", "v2"), "film")));
+        run(new Command.Discard(List.of(shared)));
+
+        assertThat(page().replaced()).containsKey(shared);
     }
 
     @Test
