@@ -51,9 +51,22 @@ final class Numbering {
         static final Shifts NONE = new Shifts(-1, Map.of(), 0, Map.of(), Map.of());
     }
 
+    /** How players have one edition's playlists. */
+    private record Numbers(Map<String, View> views, long moreDiscontinuities) {
+        Document apply(Contents contents, String path) {
+            Document published = Objects.requireNonNull(contents.document(path));
+            View view = views.getOrDefault(path, View.AS_PUBLISHED);
+            return view.equals(View.AS_PUBLISHED) && moreDiscontinuities == 0
+                    ? published
+                    : Document.of(
+                            new LiveList(contents.index(), path, published.text()).write(view, moreDiscontinuities));
+        }
+    }
+
     private final IntPredicate isListed;
     private final Consumer<Shifts> keeper;
     private final Map<String, Document> documents = new HashMap<>();
+    private final Map<Integer, Numbers> earlier = new HashMap<>();
     private int edition;
     private final Map<String, ShownMpd> mpds = new HashMap<>();
     private final Map<String, Layout> layouts;
@@ -125,6 +138,8 @@ final class Numbering {
             return new Shown(published, now.edition()); // The rendition has been dropped since.
         }
         if (now.edition() != edition) {
+            earlier.put(edition, new Numbers(views, moreDiscontinuities));
+            earlier.keySet().removeIf(id -> id < 0 || !isListed.test(id));
             if (last == null || last.index().hasEnded()) {
                 forget();
             } else {
@@ -137,15 +152,24 @@ final class Numbering {
             documents.clear();
         }
         shown = now;
-        View view = views.getOrDefault(path, View.AS_PUBLISHED);
         return new Shown(
-                view.equals(View.AS_PUBLISHED) && moreDiscontinuities == 0
-                        ? published
-                        : documents.computeIfAbsent(
-                                path,
-                                _ -> Document.of(new LiveList(now.index(), path, published.text())
-                                        .write(view, moreDiscontinuities))),
+                documents.computeIfAbsent(path, _ -> new Numbers(views, moreDiscontinuities).apply(now, path)),
                 now.edition());
+    }
+
+    /** The same for players that stay with an edition's end while the channel has gone on. */
+    synchronized Shown showReplaced(Contents contents, String path) {
+        Document published = Objects.requireNonNull(contents.document(path));
+        if (published.isXml()) {
+            return new Shown(published, contents.edition());
+        }
+        if (edition < contents.edition()) {
+            return show(contents, path);
+        }
+        Numbers numbers = edition == contents.edition()
+                ? new Numbers(views, moreDiscontinuities)
+                : earlier.get(contents.edition());
+        return new Shown(numbers == null ? published : numbers.apply(contents, path), contents.edition());
     }
 
     private Shown showMpd(Contents contents, String path) {

@@ -7,6 +7,7 @@ import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
+import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -26,6 +27,9 @@ final class OpenTitles {
     private static final int MOST_AUDIENCES = 32;
     private static final int LOOK_UPS = 2;
     private static final int REVOKED_RETRY_MS = 60_000;
+
+    /** A channel's editions are looked for among so many ids after a player's first, and before the newest. Ids can leap. */
+    private static final int NEAR_IDS = 4096;
 
     /** No title has it, so looking it up waits for a server's word. */
     private static final String NO_NAME = "";
@@ -84,9 +88,11 @@ final class OpenTitles {
         Document document = contents.document(target.path());
         List<Piece> pieces = contents.index().files().get(target.file());
         if (document != null) {
-            boolean follows = target.edition().isEmpty() && (target.since().isEmpty() || !isLeftBehind(title));
-            Numbering.Shown shown = title.live() && !document.listsPlaylists() && follows
-                    ? numbered(opened.numbering(), contents, request)
+            boolean stays = !target.since().isEmpty() && isLeftBehind(title);
+            Numbering.Shown shown = title.live()
+                            && !document.listsPlaylists()
+                            && target.edition().isEmpty()
+                    ? numbered(opened.numbering(), contents, request, stays)
                     : new Numbering.Shown(document, title.id());
             // A live stream that is published anew goes on in the new edition, which its players have to follow.
             boolean isOnAir = title.live()
@@ -109,7 +115,7 @@ final class OpenTitles {
     }
 
     /** The channel may have gone on in a new edition while the box was restarting. */
-    private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request)
+    private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request, boolean stays)
             throws InterruptedException {
         String path = request.target().path();
         int unseen = numbering.unseenEdition(contents, path);
@@ -123,7 +129,7 @@ final class OpenTitles {
                 // A channel that plays matters more than one whose numbers go on.
             }
         }
-        return numbering.show(contents, path);
+        return stays ? numbering.showReplaced(contents, path) : numbering.show(contents, path);
     }
 
     boolean isRevoked() {
@@ -189,8 +195,11 @@ final class OpenTitles {
     /** A live player follows its channel from edition to edition, but not past an end. */
     private Title followed(int since, Title newest, Patience patience) throws Unavailable, InterruptedException {
         Audience audience = new Audience(newest.name(), since);
-        for (int id = advance(audience, since); id < newest.id(); id++) {
-            Title edition = fetcher.catalog().title(id);
+        Catalog catalog = fetcher.catalog();
+        for (int id = advance(audience, since);
+                id < newest.id();
+                id = id - since < NEAR_IDS ? id + 1 : Math.max(id + 1, newest.id() - NEAR_IDS)) {
+            Title edition = catalog.title(id);
             if (edition != null && edition.name().equals(newest.name())) {
                 advance(audience, id);
                 if (!edition.live() || hasEnded(edition, newest, patience)) {

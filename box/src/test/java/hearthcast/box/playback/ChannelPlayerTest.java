@@ -7,6 +7,7 @@ import hearthcast.client.hls.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.LiveChannel;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,59 @@ class ChannelPlayerTest extends ChannelStage {
         Thread.sleep(250); // Reloads that are closer together share an index.
 
         assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("a 300 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aPlayerKeepsItsNumbersAtAnEndWhenTheNextProgrammeBegins(boolean sawTheEnd, boolean anotherTunesIn)
+            throws Exception {
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        Thread.sleep(250);
+        if (sawTheEnd) {
+            assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n", "ENDLIST");
+        }
+
+        replaceWith("c");
+        if (anotherTunesIn) {
+            assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
+        }
+
+        assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n", "ENDLIST");
+        assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
+    }
+
+    @Test
+    void aPlayerIsNumberedOnIntoAnEditionThatCameAndEndedBetweenTwoReloads() throws Exception {
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("c");
+
+        assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n", "ENDLIST");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300000, 0", "0, 300000"})
+    void anEndIsFoundOnEitherSideOfALeapOfIds(int before, int after) throws Exception {
+        goOnAir();
+        String rung = lastUri("top.m3u8");
+        IntStream.range(0, before).forEach(_ -> cluster.begin("other", "", false));
+        replaceWith("b");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        IntStream.range(0, after).forEach(_ -> cluster.begin("other", "", false));
+        replaceWith("c");
+
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("b 300 2");
     }
 
     @Test

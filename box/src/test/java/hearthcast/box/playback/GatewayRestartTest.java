@@ -65,6 +65,18 @@ class GatewayRestartTest extends ChannelStage {
     }
 
     @Test
+    void duringOneThatCarriesOnFromAForerunnerThatIsOutOfReach() throws Exception {
+        cluster.restartGateway(data);
+        running.clear();
+        start(encoder, "top.m3u8", false);
+        pass(SEGMENT_MS);
+        encode(10, HIGH, LOW);
+        cluster.refuses = key -> SegmentKey.title(key) == 0;
+
+        assertThat(cluster.text(PLAYLIST)).contains("900-9.m4s", "900-10.m4s").doesNotContain("#EXT-X-DISCONTINUITY\n");
+    }
+
+    @Test
     void anMpdsTimelineGoesOnThroughAnEditionThatBeganMeanwhile() throws Exception {
         publishMpd("a", "00:00");
         assertThat(cluster.text("dash/m.mpd")).contains("<Period id=\"0\"");
