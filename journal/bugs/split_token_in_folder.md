@@ -12,3 +12,6 @@ In a model of the rule, with 20,000 random base64url tokens each, those missed f
 **Tests.** `SourceSecretsTest.aFolderThatMayHoldATokenGetsAnotherName` and `aLocalKeyFileIsNoScriptForItsFoldersName`, seen to fail first.
 
 **Cost.** A fetched package with such a folder gets other paths, one new edition and no fallback, unless `--public-urls` is given. A model tester saw that with two of nine names, such as `Film_2024_HDv2_ENa1_DEa2`.
+
+**Still open.** Two looser rules were tried in the model, on 200,000 tokens of 22 characters, of which the present rule misses 4,760. One more scrap allowed misses 6,510. Not counting pieces such as `HDv2` misses 4,770, and frees only names of that one shape.
+Each lets out tokens that are now hidden, so neither was built. `SourceSecretsTest.aFolderWithManyAbbreviationsKeepsItsName` is expected to fail.

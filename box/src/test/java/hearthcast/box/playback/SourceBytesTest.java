@@ -233,30 +233,100 @@ class SourceBytesTest extends PackageStage {
         assertThat(played("s.m3u8")).containsExactly("00:01.000 --> 00:02.000\nHello", "");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Try again later", "Try again later\n", "{\"error\": \"busy\"}", "Dienst überlastet"})
+    void anErrorTextIsNoSubtitles(String text) {
+        serveSubtitles(text);
+
+        assertThatThrownBy(() -> publish(edition("/top.m3u8")))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("error message");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WEBVTT",
+                "\uFEFFWEBVTT\r\n\r\n",
+                "\n\n",
+                "NOTE nobody speaks\n",
+                "första\n00:01.000 --> 00:02.000\nHej",
+                "<?xml version=\"1.0\"?><tt/>",
+                "[Script Info]",
+                "0:00:01.000,0:00:02.000\nHello",
+                "k#Qz]é~7(Lm;x}0" // A block of ciphertext may look so.
+            })
+    void subtitlesMayHaveAnyOfTheirFormats(String text) throws Exception {
+        serveSubtitles(text);
+        publish(edition("/top.m3u8"));
+
+        assertThat(played("s.m3u8")).containsExactly(text);
+    }
+
     @Test
-    @ExpectedToFail(value = "subtitles may be any text", withExceptions = AssertionError.class)
-    void anErrorTextIsNoSubtitles() {
+    void anErrorTextIsNoHeaderOfSubtitles() {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "s.m3u8" -> playlist("#EXT-X-MAP:URI=\"head.vtt\"\n", "1.vtt");
+                    case "1.vtt" -> "00:01.000 --> 00:02.000\nHello";
+                    default -> "Try again later";
+                });
+
+        assertThatThrownBy(() -> edition("/s.m3u8")).hasMessageContainingAll("head.vtt", "error message");
+    }
+
+    private void serveSubtitles(String text) {
         cdn.script = ask -> ok(
                 switch (ask.name()) {
                     case "top.m3u8" -> master("v.m3u8") + "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"s.m3u8\"\n";
                     case "v.m3u8" -> playlist("", "a.ts");
                     case "s.m3u8" -> playlist("", "1.vtt");
-                    case "1.vtt" -> "Try again later";
+                    case "1.vtt" -> text;
                     default -> media("video");
                 });
+    }
 
-        assertThatThrownBy(() -> publish(edition("/top.m3u8"))).isInstanceOf(BadInput.class);
+    @ParameterizedTest
+    @ValueSource(strings = {"The service is busy, so try again later", "Forbidden", "{\"error\":\"unavailable\"}"})
+    void anErrorTextIsNoKey(String text) {
+        serveKey("identity", text);
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8")))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining("error message");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "identity|sixteen byte key",
+                "identity|sixteen byte key\n",
+                "identity|000102030405060708090a0b0c0d0e0f\n",
+                "identity|AAECAwQFBgcICQoLDA0ODw==",
+                "org.w3.clearkey|{\"keys\": []}"
+            })
+    void aKeyMayBeText(String formatAndKey) throws Exception {
+        String[] parts = formatAndKey.split("\\|", 2);
+        serveKey(parts[0], parts[1]);
+        publish(edition("/v.m3u8"));
+
+        assertThat(cluster.text("show/k.key")).isEqualTo(parts[1]);
+    }
+
+    private void serveKey(String format, String text) {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "v.m3u8" ->
+                        playlist("#EXT-X-KEY:METHOD=AES-128,KEYFORMAT=\"" + format + "\",URI=\"k.key\"\n", "a.ts");
+                    case "k.key" -> text;
+                    default -> media("video");
+                });
     }
 
     @Test
-    @ExpectedToFail(value = "a key may be any text", withExceptions = AssertionError.class)
-    void anErrorTextIsNoKey() {
-        cdn.script = ask -> ok(
-                switch (ask.name()) {
-                    case "v.m3u8" -> playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", "a.ts");
-                    case "k.key" -> "The service is busy, so try again later";
-                    default -> media("video");
-                });
+    @ExpectedToFail(value = "any 16 bytes are a key", withExceptions = AssertionError.class)
+    void anErrorTextOfAKeysLengthIsNoKey() {
+        serveKey("identity", "Try again later\n");
 
         assertThatThrownBy(() -> publish(edition("/v.m3u8"))).isInstanceOf(BadInput.class);
     }

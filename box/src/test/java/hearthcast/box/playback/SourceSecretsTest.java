@@ -20,12 +20,14 @@ import hearthcast.server.source.Cdn;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +225,35 @@ class SourceSecretsTest extends PackageStage {
         publish(edition("/film/v.m3u8?" + query));
 
         assertThat(cluster.text("show/v.m3u8")).contains(link, "\nsportone/sportone-1.ts");
+    }
+
+    @Test
+    void aConnectionThatDropsAfterADenialDoesNotMakeAWordHarmless() throws Exception {
+        serve(playlist("#EXT-X-VENDOR:PASS=opensesame\n", "a.ts"));
+        var open = cdn.script;
+        AtomicInteger probes = new AtomicInteger();
+        cdn.script = ask -> {
+            if (ask.name().equals("v.m3u8") && ask.query().isEmpty()) {
+                return status(403);
+            }
+            if (ask.header("Range").equals("bytes=0-0") && probes.incrementAndGet() <= 4) {
+                throw new IllegalStateException("the server closes the connection");
+            }
+            return open.apply(ask);
+        };
+
+        assertThatThrownBy(() -> edition("/film/v.m3u8?t=opensesame")).isInstanceOf(UncheckedIOException.class);
+        publish(edition("/film/v.m3u8?t=opensesame"));
+        assertThat(cluster.text("show/v.m3u8")).doesNotContain("opensesame");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a random token may look just so", withExceptions = AssertionError.class)
+    void aFolderWithManyAbbreviationsKeepsItsName() throws Exception {
+        serve(playlist("", "Film_2024_HDv2_ENa1_DEa2/a.ts"));
+        publish(edition("/film/v.m3u8"));
+
+        assertThat(listed("v.m3u8")).containsExactly("Film_2024_HDv2_ENa1_DEa2/a.ts");
     }
 
     @Test

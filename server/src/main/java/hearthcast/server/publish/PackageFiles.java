@@ -143,10 +143,15 @@ final class PackageFiles {
         if (file.kind() == Kind.PLAYLIST) {
             return Expected.MANIFEST;
         }
-        boolean namesMedia = file.kind() != Kind.KEY && file.url() != null && Urls.namesMedia(file.url());
-        return namesMedia || (isPlayed && !TEXT_NAME.matcher(file.path()).matches())
-                ? Expected.MEDIA
-                : Expected.ANYTHING;
+        if (file.kind() == Kind.KEY) {
+            return file.isOpaque() ? Expected.ANYTHING : Expected.KEY;
+        }
+        boolean namesMedia = file.url() != null && Urls.namesMedia(file.url());
+        boolean namesText = TEXT_NAME.matcher(file.path()).matches();
+        if (namesMedia || (isPlayed && !namesText)) {
+            return Expected.MEDIA;
+        }
+        return file.kind() == Kind.SEGMENT || namesText ? Expected.SEGMENT : Expected.ANYTHING;
     }
 
     /** Of the whole file. */

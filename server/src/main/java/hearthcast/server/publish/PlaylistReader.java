@@ -358,7 +358,9 @@ final class PlaylistReader {
             } catch (BadInput e) {
                 throw bad(line, String.valueOf(e.getMessage()));
             }
-            return ownOr(elsewhere, line, Kind.KEY);
+            Item item = ownOr(elsewhere, line, Kind.KEY);
+            Reference file = item.reference();
+            return isPlain || file == null ? item : new Item(item.line(), file.opaque(), null, false);
         }
         int base64 = uri.indexOf(";base64,");
         if (base64 < 0 || !uri.equals(line.uri())) {
@@ -373,7 +375,7 @@ final class PlaylistReader {
         String name = "hearthcast-keys/" + UUID.nameUUIDFromBytes(key) + ".key";
         return new Item(
                 line.withUri(Locator.uriOf(path, name)),
-                new Reference(Kind.KEY, name, null, 0, Reference.WHOLE, key, where(line)),
+                new Reference(Kind.KEY, name, null, 0, Reference.WHOLE, key, false, where(line)),
                 null,
                 false);
     }

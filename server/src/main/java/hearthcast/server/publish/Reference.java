@@ -10,10 +10,18 @@ import org.jspecify.annotations.Nullable;
  * @param offset where the bytes start in the file
  * @param length how many there are, or {@link #WHOLE}
  * @param embedded the content, for a key that was written into the playlist itself
+ * @param isOpaque whether it is a key of another format than identity, and so may hold anything
  * @param where the manifest and the place in it, for messages
  */
 record Reference(
-        Kind kind, String path, @Nullable URI url, long offset, long length, byte @Nullable [] embedded, String where) {
+        Kind kind,
+        String path,
+        @Nullable URI url,
+        long offset,
+        long length,
+        byte @Nullable [] embedded,
+        boolean isOpaque,
+        String where) {
     static final long WHOLE = -1;
 
     enum Kind {
@@ -26,15 +34,19 @@ record Reference(
     }
 
     static Reference whole(Kind kind, String path, @Nullable URI url, String where) {
-        return new Reference(kind, path, url, 0, WHOLE, null, where);
+        return new Reference(kind, path, url, 0, WHOLE, null, false, where);
     }
 
     Reference narrow(long from, long bytes, String writtenAt) {
-        return new Reference(kind, path, url, from, bytes, null, writtenAt);
+        return new Reference(kind, path, url, from, bytes, null, isOpaque, writtenAt);
     }
 
     Reference at(URI other) {
-        return new Reference(kind, path, other, offset, length, embedded, where);
+        return new Reference(kind, path, other, offset, length, embedded, isOpaque, where);
+    }
+
+    Reference opaque() {
+        return new Reference(kind, path, url, offset, length, embedded, true, where);
     }
 
     boolean isWhole() {

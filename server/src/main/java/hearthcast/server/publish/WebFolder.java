@@ -256,15 +256,15 @@ final class WebFolder {
                 .collect(Collectors.joining("&"));
         var newcomer = new HttpSource(access, new Patience(patience.stall(), patience.stallsForWhole(), 2));
         try {
-            boolean isDemanded;
+            boolean isDenied;
             try {
-                isDemanded = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)))
-                        && !newcomer.denies(url);
+                isDenied = newcomer.denies(URI.create(Urls.shown(url) + (rest.isEmpty() ? "" : "?" + rest)));
             } catch (IOException _) {
                 // Some hang up on a URL that they do not know. This throws if the source is out of reach instead.
                 var _ = newcomer.denies(url);
-                isDemanded = false;
+                isDenied = false;
             }
+            boolean isDemanded = isDenied && !newcomer.denies(url);
             demanded.put(key, isDemanded);
             return isDemanded;
         } catch (IOException e) {

@@ -42,6 +42,16 @@ final class Answer implements AutoCloseable {
     private static final Pattern DOCUMENT = Pattern.compile("(?s)\\s*(?:#EXT|WEBVTT|[<{\\[]).*");
     private static final int KEY_BYTES = 16;
 
+    /** UTF-8, perhaps cut short. One block of ciphertext is that too often, so there it takes plain words. */
+    private static final Pattern READABLE =
+            Pattern.compile("(?s)[\\w\\s.,!]{16}|(?!.{16}\\z)(?:[\\s -~]|[\\xc2-\\xf4](?:[\\x80-\\xbf]{1,3}+|\\z))++");
+
+    /** WebVTT's cues come without their header if EXT-X-MAP has that. The rest are TTML, SubRip, SSA, LRC, SubViewer and SCC. */
+    private static final Pattern SUBTITLES = Pattern.compile(
+            "(?is)\\s*(?:(?:WEBVTT|NOTE\\s|STYLE\\s|REGION\\s|X-TIMESTAMP-MAP|[<\\[]|\\d+:\\d\\d|Scenarist|.*-->).*)?");
+
+    private static final Pattern KEY = Pattern.compile("(?s).{16}\\r?\\n?|[^\\s\"]{16,}\\s*");
+
     /** The source said 200, and sent a page for people. It may do better on another try. */
     static final class ErrorPage extends IOException {
         private static final long serialVersionUID = 1;
@@ -151,7 +161,14 @@ final class Answer implements AutoCloseable {
         if (!TEXT.matcher(head).matches()) {
             return expected == Expected.MEDIA && head.isEmpty();
         }
-        return (expected == Expected.MEDIA && !head.startsWith("WEBVTT"))
+        boolean isOtherText = switch (expected) {
+            case MEDIA -> !head.startsWith("WEBVTT");
+            case SEGMENT ->
+                READABLE.matcher(head).matches() && !SUBTITLES.matcher(head).matches();
+            case KEY -> READABLE.matcher(head).matches() && !KEY.matcher(head).matches();
+            case MANIFEST, ANYTHING -> false;
+        };
+        return isOtherText
                 || PAGE.matcher(head).matches()
                 || (Urls.namesMedia(asked)
                         ? type.matches(".*(html|json|xml).*") || head.matches("(?s)\\s*(<[?!a-zA-Z]|\\{\\s*\").*")

@@ -101,6 +101,10 @@ public final class HttpSource {
         MANIFEST,
         /** Sound or pictures. They may be encrypted or of any format, but are neither text nor empty. */
         MEDIA,
+        /** A segment of any kind. It may be empty, and is text only in a format of subtitles. */
+        SEGMENT,
+        /** A key of the identity format. It is text only if it has 16 bytes, or is written out as in hex. */
+        KEY,
         ANYTHING
     }
 
