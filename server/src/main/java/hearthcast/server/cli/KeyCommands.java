@@ -8,6 +8,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.server.control.ControlClient;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -114,7 +115,11 @@ public final class KeyCommands {
                     || command.commandLine().getParseResult().hasMatchedOption("--over-s")) {
                 throw new BadInput("--admin-token goes with no other option but --cluster");
             }
-            say("Copy " + option.open().replaceAdminToken() + " to the servers, and restart them one at a time."
+            Path hashes = option.open().replaceAdminToken();
+            say(
+                    "First copy the new admin.token to every running publisher, and leave them running: they use both tokens.");
+            say("Then copy " + hashes
+                    + " to the servers, and restart them one at a time, each when the last passes /health."
                     + " Until then they accept only the old token. Whoever runs commands needs the new admin.token.");
             return DONE;
         }

@@ -10,8 +10,11 @@ import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
+import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.cli.KeyCommands;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +89,18 @@ class AdminTokenTest {
                 assertThat(command.listing().titles()).isEmpty();
             }
         }
+    }
+
+    @Test
+    void theCommandHasPublishersGivenTheTokenBeforeAnyServerRestarts() {
+        NewCluster.init(folder, TestCluster.builder().build());
+        StringWriter steps = new StringWriter();
+
+        new CommandLine(new KeyCommands.RotateKeys())
+                .setOut(new PrintWriter(steps, true))
+                .execute("--admin-token", "--cluster", folder.toString());
+
+        assertThat(steps.toString()).containsSubsequence("admin.token", "publisher", "admin.sha256", "restart");
     }
 
     private static Path hashFile(ClusterDir dir) {
