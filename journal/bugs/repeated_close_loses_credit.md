@@ -16,3 +16,7 @@ two is finished from the backup. Evidence must have the period as closed, and co
 the first file, whichever that is, and gives [`--accept-replays`](known_replay_paid_twice.md) in the forms that lose `latest.backup`.
 
 **Tests.** `LedgerRestoreTest.noRepeatedCommandLosesCreditAndNoReplayIsPaidWhileTheEvidenceIsAway` and `aCloseThatDiedAfterItsBackupIsPaidFromThatAndOnlyOnce`.
+
+**The copy was lost, and written again** from this entry. It keeps the case's check, and adds that the first period pays the earlier credit and that the two add up to the balances.
+It held on 0.4.0 in all three forms (killed after the first file, without `latest.backup`, without `payouts/`), as did its control. On 32fec20 the first form broke, paying none of 8 receipts,
+and its control held. Each ran once. No second reader has checked the copy.
