@@ -22,6 +22,9 @@ The wait goes by the pool's age and not the request's, since the gateway asks tw
 While none of the listed origins has ever answered, a shard now counts them as silent since its first poll. So an origin that only such shards cannot hear serves too. One that was never heard beside one that was gets no pass, as before.
 
 Those passes end by the shard's own calendar, as it has no other. If that is behind by over 100 s, the origin turns them away, and the home needs another ask. If it is ahead, they last longer, still under the cap and revocation.
+The cost above now also falls on a cluster whose origins all start over 8 s after its schedulers. With a request of 20 s for a fixed rung every 0.1 s, an origin that came 2, 4, 7, 10 and 15 s late cost 0, 0, 0, 9 and 59 refusals, against none.
+Requests of 4 s lost 0, 12, 42, 81 and 140, against 2, 23, 52, 81 and 131. Those that take a lower rung lost none of 20 s, and fewer than before of 4 s. With the shards' calendars an hour behind, those of 4 s lost about as many as before, up to 7 s.
+
 `shardsThatStartedAfterTheOriginDiedRefuseAsSoon` and `anOriginThatNoShardHasEverHeardStillServes` were seen to fail first, and `aRequestWaitsForAnOriginThatStartsJustAfterItsShardsWhateverTheirCalendars` pins what must be kept.
 The first of them passed as first written, because the new shards got an answer that the origin had sent just before it died.
 

@@ -430,9 +430,8 @@ public abstract class Download {
             return;
         }
         lackingAt = -1;
-        // It may be refilling or standing back. A shard gives no pass for such a one once it has polled it, so a shard
-        // is
-        // asked before each further try.
+        // It may be refilling or standing back. A shard gives no pass for such a one once it has polled it,
+        // so a shard is asked before each further try.
         boolean asksShard = !pool.reel.isLive()
                 && isAwaited()
                 && originMisses + 1 < MOST_MISSING
