@@ -14,7 +14,8 @@ their lineages differ: its copy would have given one of them a majority.
 The id has a file of its own, since a longer `identity` would not match the pattern by which earlier releases tell a sound one from a torn one.
 
 **Left.** If both the group and the foreign folder were made by an earlier release, and that folder has never run under this one, nothing in it
-tells the two apart.
+tells the two apart. So no fix is possible that still opens that release's own folders.
+`ProvenanceTest.directoryThatAnEarlierReleaseRanInAnotherClusterIsRefused` shows that such a folder is accepted, and is expected to fail.
 
 **Tests.** `ProvenanceTest.directoryThatHasRunInAnotherClusterIsRefused` and `newClustersShareNoLineage`; `RejoinTest.emptyReplicaCopiesNeitherOfTwoLineages`.
 

@@ -11,3 +11,6 @@
 **Test.** `LedgerRestoreTest.aReplicaOfANewerGroupIsNotFoundedEmptyAloneAndAnotherClustersBackupIsRefused`.
 
 **Cost.** A comment in each ZIP file.
+
+**Left open.** Nothing in an earlier release's file tells whose it is, and refusing them all would lose stored data, so no fix is possible.
+`LedgerRestoreTest.anEarlierReleasesBackupOfAnotherClusterIsRefused` is expected to fail.
