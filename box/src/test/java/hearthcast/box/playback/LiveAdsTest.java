@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -228,8 +229,9 @@ class LiveAdsTest extends CdnStage {
         assertThat(playlist("v.m3u8")).containsSubsequence(drm, "s-501.ts", CLEAR, key(1), "s-502.ts");
     }
 
-    @Test
-    void aSourceThatDatesEachAnswerAnewReplaysNothingWhenItsPlaylistLags() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSourceThatDatesEachAnswerAnewReplaysNothingWhenItsPlaylistLags(boolean hasTags) throws Exception {
         cdn.script = ask -> {
             if (ask.name().equals("v.m3u8")) {
                 String text = window(0, 20, "", n -> "s-" + n + ".ts");
@@ -237,12 +239,35 @@ class LiveAdsTest extends CdnStage {
                 return ok(lags ? text.substring(0, text.indexOf("#EXTINF:2,\ns-500.ts")) : text);
             }
             String date = "Last-Modified: Thu, 01 Jan 1970 00:00:%02d GMT".formatted(nowMs / 1000 - 1000);
-            return ok(segment(ask).body(), "ETag: \"" + ask.name() + "\"", date);
+            return hasTags ? ok(segment(ask).body(), "ETag: \"" + ask.name() + "\"", date) : ok(segment(ask).body(), date);
         };
         start("/v.m3u8");
         run(24);
 
         assertEachOnceToTheEdge(0, 481);
+    }
+
+    @Test
+    void anEncoderThatWritesTheSamePicturesAgainHasRestarted() throws Exception {
+        long restartMs = START_MS + 4000;
+        cdn.script = ask -> {
+            long rewritten = nowMs < restartMs ? 0 : 482 + (nowMs - restartMs) / 2000;
+            if (ask.name().equals("v.m3u8")) {
+                return ok(
+                        rewritten == 0
+                                ? window(0, 20, "", n -> "s-" + n + ".ts")
+                                : "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:482\n"
+                                        + LongStream.rangeClosed(482, rewritten)
+                                                .mapToObj(n -> "#EXTINF:2,\ns-" + n + ".ts\n")
+                                                .collect(Collectors.joining()));
+            }
+            boolean isNew = Long.parseLong(ask.name().replaceAll("\\D", "")) <= rewritten;
+            return ok(segment(ask).body(), "Last-Modified: Thu, 01 Jan 1970 00:00:0" + (isNew ? 9 : 1) + " GMT");
+        };
+        start("/v.m3u8");
+        run(20);
+
+        assertThat(playlist("v.m3u8")).containsSubsequence("s-501.ts", "#EXT-X-DISCONTINUITY\n", "s-488.ts");
     }
 
     @Test

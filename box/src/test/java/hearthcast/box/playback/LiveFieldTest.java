@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live HLS as packagers, mirrors and backup streams really write it. */
 class LiveFieldTest extends CdnStage {
@@ -301,6 +302,24 @@ class LiveFieldTest extends CdnStage {
         start("/top.m3u8");
 
         assertThat(cluster.titles.get("tv").tracks().get(2).lower()).isEqualTo(linked ? 3 : Track.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a rung that is a moment late looks the same", withExceptions = AssertionError.class)
+    void undatedRungsWhoseNumbersDifferByOneDoNotStandInForEachOther() throws Exception {
+        rungsStandInForEachOtherOnlyIfTheyNumberEachMomentAlike(1, false, false);
+    }
+
+    @Test
+    void anUndatedRungThatIsAMomentLateStandsIn() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok(ladder(ask, "a", "b").body().replaceFirst("9000", "90000"));
+            case "v.m3u8" -> ok(list(ask.path().startsWith("/b/") ? 499 : 500, 0, ""));
+            default -> segment(ask);
+        };
+        start("/top.m3u8");
+
+        assertThat(cluster.titles.get("tv").tracks().get(2).lower()).isEqualTo(3);
     }
 
     private String discontinuitySequence(String path) throws Exception {

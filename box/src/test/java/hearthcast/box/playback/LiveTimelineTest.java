@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.w3c.dom.Element;
 
 /** Where a live MPD's segments and events lie on the players' timeline. It begins in 1970, and each file holds its path. */
@@ -405,6 +407,35 @@ class LiveTimelineTest {
         pass(8);
 
         assertThat(played("video")).endsWith("/a/video-50002.m4s", "/a/video-50003.m4s", "/a/video-50004.m4s");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a stored opening looks the same", withExceptions = AssertionError.class)
+    void norIsItIfTheEncoderKeepsItsInitialisationSegmentAndIsLateWithItsFirst() throws Exception {
+        openWithOldFiles(() -> nowMs < 100_004_000, "old");
+
+        assertThat(played("video")).isNotEmpty().doesNotContain("old");
+    }
+
+    @Test
+    void aChannelThatOpensWithStoredFilesPlaysThem() throws Exception {
+        openWithOldFiles(() -> true, "stored");
+
+        assertThat(played("video")).contains("stored");
+    }
+
+    private void openWithOldFiles(BooleanSupplier isOld, String content) throws Exception {
+        serve(() -> mpd(period(
+                        "p",
+                        set(
+                                "video",
+                                "<SegmentTemplate duration='2' initialization='init.mp4' media='video-$Number$.m4s'/>")))
+                .replace("1970-01-01T00:00:00Z", "1970-01-02T03:46:38Z"));
+        files = ask -> isOld.getAsBoolean() || ask.name().equals("init.mp4")
+                ? ok(media(content), "Last-Modified: Thu, 01 Jan 1970 00:00:01 GMT")
+                : ok(media(ask.path()), "Last-Modified: Fri, 02 Jan 1970 03:46:44 GMT");
+        start("a", false);
+        pass(8);
     }
 
     @Test

@@ -337,7 +337,7 @@ final class LivePlaylist {
         }
         if (last < next - 1) {
             // Mirrors give the same files their own dates.
-            boolean mayLag = file.isFetched() && nowMs - (long) MOST_LAG * segmentMs < behindSinceMs;
+            boolean mayLag = file.isFetched() && (nowMs - (long) MOST_LAG * segmentMs < behindSinceMs || isDatedAnew());
             return isSame(shared, !moved && !mayLag) ? Course.BEHIND : Course.RESTARTED;
         }
         // An encoder that restarts and reaches the same number has been silent for a while.
@@ -347,6 +347,15 @@ final class LivePlaylist {
         // A packager may patch its newest file. An encoder that restarted has written the one before it again too.
         boolean same = isSame(shared, false) || (last >= next && shared > first && isSame(shared - 1, true));
         return same ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /** Whether even the newest file has another date. An encoder that has gone back has yet to write that one again. */
+    private boolean isDatedAnew() {
+        Taken newest = track.newest();
+        Reference newestFile = newest == null ? null : newest.segment.reference();
+        Stat then = newest == null ? null : newest.stat;
+        Stat now = newestFile == null || then == null ? null : track.tryStat(newestFile);
+        return now != null && now.isRewriteOf(then);
     }
 
     /** Whether the playlist ends in the middle of this segment's name. */
