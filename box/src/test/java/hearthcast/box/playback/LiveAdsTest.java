@@ -239,7 +239,9 @@ class LiveAdsTest extends CdnStage {
                 return ok(lags ? text.substring(0, text.indexOf("#EXTINF:2,\ns-500.ts")) : text);
             }
             String date = "Last-Modified: Thu, 01 Jan 1970 00:00:%02d GMT".formatted(nowMs / 1000 - 1000);
-            return hasTags ? ok(segment(ask).body(), "ETag: \"" + ask.name() + "\"", date) : ok(segment(ask).body(), date);
+            return hasTags
+                    ? ok(segment(ask).body(), "ETag: \"" + ask.name() + "\"", date)
+                    : ok(segment(ask).body(), date);
         };
         start("/v.m3u8");
         run(24);

@@ -1,6 +1,8 @@
 package hearthcast.server.origin;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +58,18 @@ final class DiskWatch {
             long endNs = clockNs.getAsLong();
             lastWrite = new Ended(endNs, endNs - startNs);
             writingSinceNs.remove(Thread.currentThread());
+        }
+    }
+
+    /** Reads a small file that writes wait for, which counts as a write for as long as it lasts. Empty if there is none. */
+    byte[] readForWrite(Path file) throws IOException {
+        boolean isOwn = writingSinceNs.putIfAbsent(Thread.currentThread(), clockNs.getAsLong()) == null;
+        try {
+            return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        } finally {
+            if (isOwn) {
+                writingSinceNs.remove(Thread.currentThread());
+            }
         }
     }
 

@@ -8,8 +8,6 @@ import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -135,8 +133,7 @@ final class Fence {
 
     /** A file that is cut short counts as lost, like the rest of a disk. */
     private int term(int title) throws IOException {
-        Path file = store.termFile(title);
-        byte[] stored = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        byte[] stored = store.disk().readForWrite(store.termFile(title));
         return stored.length == Integer.BYTES ? ByteBuffer.wrap(stored).getInt() : 0;
     }
 

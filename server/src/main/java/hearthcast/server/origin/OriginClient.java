@@ -51,6 +51,9 @@ public final class OriginClient implements AutoCloseable {
     /** An origin that has failed an upload comes last for this long. */
     private static final Duration TRIED_LAST = Duration.ofMinutes(1);
 
+    /** For this long, no call that begins is taken from another origin in its favour. */
+    private static final Duration JUST_FAILED = Duration.ofSeconds(5);
+
     /** Writes that take longer than this cannot keep up with a live ladder. */
     private static final Duration SLOW_WRITE = Duration.ofMillis(250);
 
@@ -358,9 +361,10 @@ public final class OriginClient implements AutoCloseable {
         String query = "?title=" + title + "&track=" + track + "&before=" + beforeSequence;
         long floor = SegmentKey.of(title, track, beforeSequence);
         secondCopies.forget(key -> SegmentKey.rendition(key) == SegmentKey.rendition(floor) && key < floor);
+        long startNs = System.nanoTime();
         onEach(
                 origin -> call(origin, "DELETE", OriginRoutes.SEGMENTS + query, new byte[0]),
-                origin -> lags(origin, SLOW_WRITE));
+                origin -> lags(origin, SLOW_WRITE, startNs));
     }
 
     @Override
@@ -393,17 +397,27 @@ public final class OriginClient implements AutoCloseable {
     /** While no origin answers probes, the line may only be full, so the call is left to run. */
     private byte[] call(Server origin, String method, String path, byte[] body) throws IOException {
         boolean stores = method.equals("PUT");
+        long startNs = System.nanoTime();
         return watch.call(
-                origin, method, path, body, () -> watch.isDown(origin) || (stores && lags(origin, HUNG_WRITE)));
+                origin,
+                method,
+                path,
+                body,
+                () -> watch.isDown(origin) || (stores && lags(origin, HUNG_WRITE, startNs)));
     }
 
-    /** Whether its disk takes longer than this for a write, while an origin that has not failed is much quicker. */
-    private boolean lags(Server origin, Duration most) {
+    /** Whether its disk takes longer than this for a write, while an origin is much quicker that had not just failed when the call began. */
+    private boolean lags(Server origin, Duration most, long startNs) {
         long writeMs = watch.writeMs(origin);
         return writeMs > most.toMillis()
                 && watch.standings().entrySet().stream()
-                        .anyMatch(other -> !failedNs.containsKey(other.getKey())
+                        .anyMatch(other -> !hadJustFailed(other.getKey(), startNs)
                                 && other.getValue().writeMs() * QUICKER < writeMs);
+    }
+
+    private boolean hadJustFailed(Server origin, long startNs) {
+        Long atNs = failedNs.get(origin);
+        return atNs != null && startNs - atNs < JUST_FAILED.toNanos();
     }
 
     /** Tries origins in the cluster's order, so that two publishers of one stream meet at the same one. A disk that lags comes late. */
@@ -412,8 +426,9 @@ public final class OriginClient implements AutoCloseable {
             failedNs.values().removeIf(atNs -> System.nanoTime() - atNs > TRIED_LAST.toNanos());
             List<Exception> failures = new ArrayList<>();
             List<Server> usable = candidates();
-            List<Server> lagging =
-                    usable.stream().filter(origin -> lags(origin, slowWrite)).toList();
+            List<Server> lagging = usable.stream()
+                    .filter(origin -> lags(origin, slowWrite, System.nanoTime()))
+                    .toList();
             for (Server origin : usable.stream()
                     .sorted(Comparator.<Server, Boolean>comparing(failedNs::containsKey)
                             .thenComparing(lagging::contains))

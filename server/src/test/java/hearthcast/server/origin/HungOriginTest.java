@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.transport.media.SegmentCodec;
+import java.io.Closeable;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,55 @@ class HungOriginTest {
                 }
             }
         }
+    }
+
+    @Test
+    void itDoesSoThoughTheOtherFailedAWhileAgo(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            cluster.startBoth();
+            long first = SegmentKey.of(cluster.control.begin("tv", "", false), 0, 0);
+            long second = first + 1;
+            try (OriginClient publisher = OriginClient.open(cluster.dir)) {
+                try (var _ = hang(cluster.file(0, first))) {
+                    publisher.put(List.of(cluster.sign(first)));
+                }
+                Thread.sleep(DiskWatch.LONGEST_WRITE.plusSeconds(2)); // Until its disk counts as quick again.
+
+                try (var _ = hang(cluster.file(1, second))) {
+                    assertTimeout(BEFORE_THE_CALL_ENDS, () -> publisher.put(List.of(cluster.sign(second))));
+                }
+                assertThat(cluster.file(0, second)).isRegularFile();
+            }
+        }
+    }
+
+    @Test
+    void itDoesSoIfTheDiskHangsAtTheTerm(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            cluster.startBoth();
+            int id = cluster.control.begin("tv", "", false);
+            long key = SegmentKey.of(id, 0, 0);
+            Path term = cluster.file(0, key).getParent().getParent().resolveSibling("terms/" + id);
+
+            try (OriginClient publisher = OriginClient.open(cluster.dir);
+                    var _ = hang(term)) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> publisher.put(List.of(cluster.sign(key))));
+
+                assertThat(cluster.file(1, key)).isRegularFile();
+            }
+        }
+    }
+
+    /** Whoever opens the file waits until this is closed. */
+    private static Closeable hang(Path file) throws Exception {
+        Files.createDirectories(file.getParent());
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                .isZero();
+        return () -> {
+            try (FileChannel _ = FileChannel.open(file, READ, WRITE)) {
+                Files.delete(file);
+            }
+        };
     }
 
     @Test
