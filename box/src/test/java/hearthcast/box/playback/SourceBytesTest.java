@@ -14,6 +14,8 @@ import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.Input;
+import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -182,6 +184,30 @@ class SourceBytesTest extends PackageStage {
                     .isInstanceOf(BadInput.class)
                     .hasMessageContaining("changed");
             assertThat(cluster.titles).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "every reading shows the same mixture", withExceptions = AssertionError.class)
+    void aReplacementThatStandsStillHalfWayIsRefused() throws Exception {
+        write("a.ts", "old a");
+        Files.setLastModifiedTime(write("b.ts", "old b"), FileTime.fromMillis(0));
+        Edition edition = new Edition(write("v.m3u8", playlist("", "a.ts", "b.ts")));
+        write("b.ts", "new b");
+
+        assertThatThrownBy(() -> publish(edition)).isInstanceOf(BadInput.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the files' names hold the host", withExceptions = AssertionError.class)
+    void theSameBytesAtAnotherHostKeepTheirEdition() throws Exception {
+        cdn.script = ask -> ok(ask.name().equals("v.m3u8") ? playlist("", "/media/a.ts") : media("video"));
+        int id = publish(edition("/film/v.m3u8")).id();
+        try (Cdn other = new Cdn()) {
+            other.script = cdn.script;
+            Input moved = new Input(List.of(other.url("/film/v.m3u8").toString()), other.access());
+
+            assertThat(publish(new Edition(moved)).id()).isEqualTo(id);
         }
     }
 

@@ -25,6 +25,8 @@ final class SteadyReading {
     private final Supplier<List<Supplier<byte[]>>> afresh;
     private final Function<Files, Verdict> keys;
     private final AtomicReference<Files> known = new AtomicReference<>(Files.UNTOUCHED);
+    private final Object checking = new Object();
+    private boolean hasPassed;
 
     /** @param afresh its segments as the source now gives them */
     SteadyReading(String entry, int segments, Supplier<List<Supplier<byte[]>>> afresh, Function<Files, Verdict> keys) {
@@ -40,28 +42,37 @@ final class SteadyReading {
 
     /** Returns the content, or throws {@link BadInput}. */
     byte[] checked(int segment, byte[] content) {
-        boolean isLast = note(segment, Crc.of(content));
-        Verdict verdict = isLast ? keys.apply(known.get()) : Verdict.SAME;
-        if (verdict == Verdict.OTHER) {
-            throw changed();
-        }
-        Files doubtedFrom = verdict == Verdict.EXCUSED ? Files.UNVERSIONED : Files.BEGIN_ALIKE;
-        if (isLast && known.get().compareTo(doubtedFrom) >= 0) {
-            int[] now = afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
-            if (!Arrays.equals(now, checksums)) {
-                throw changed();
-            }
+        if (note(segment, Crc.of(content))) {
+            checkWhole();
         }
         return content;
     }
 
-    /** Whether it was the last to be read for the first time. */
-    private synchronized boolean note(int segment, int checksum) {
-        if (read.get(segment)) {
-            if (checksums[segment] != checksum) {
+    /** Every reader makes the check until it has passed once, since a reader may be interrupted and its failure dropped. */
+    private void checkWhole() {
+        synchronized (checking) {
+            if (hasPassed) {
+                return;
+            }
+            Verdict verdict = keys.apply(known.get());
+            if (verdict == Verdict.OTHER) {
                 throw changed();
             }
-            return false;
+            Files doubtedFrom = verdict == Verdict.EXCUSED ? Files.UNVERSIONED : Files.BEGIN_ALIKE;
+            if (known.get().compareTo(doubtedFrom) >= 0) {
+                int[] now = afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
+                if (!Arrays.equals(now, checksums)) {
+                    throw changed();
+                }
+            }
+            hasPassed = !Thread.currentThread().isInterrupted();
+        }
+    }
+
+    /** Whether all have now been read. */
+    private synchronized boolean note(int segment, int checksum) {
+        if (read.get(segment) && checksums[segment] != checksum) {
+            throw changed();
         }
         read.set(segment);
         checksums[segment] = checksum;

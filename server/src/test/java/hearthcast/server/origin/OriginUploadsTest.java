@@ -35,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What each of two origins holds after a publish that did not go smoothly. */
 class OriginUploadsTest {
@@ -116,6 +118,24 @@ class OriginUploadsTest {
         cluster.startBoth();
 
         assertThat(publish(edition(2, 5), "twice", () -> {}).id()).isGreaterThan(killed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no origin shows what its later disk holds", withExceptions = AssertionError.class)
+    void aDraftIsNotResumedWithOtherBytesWhileOriginsRunOnCopiesFromItsMiddle() throws Exception {
+        assertThatThrownBy(() -> publish(edition(2, 1), "copied", () -> {
+                    throw new IOException("killed");
+                }))
+                .hasRootCauseMessage("killed");
+        int killed = draft("copied");
+        for (int origin = 0; origin < 2; origin++) {
+            cluster.stop(origin);
+            Files.delete(cluster.file(origin, SegmentKey.of(killed, MEDIA, 1)));
+        }
+        cluster.startBoth();
+
+        Edition other = edition(2, segment -> segment == 0 ? 1 : 7);
+        assertThat(publish(other, "copied", () -> {}).id()).isGreaterThan(killed);
     }
 
     @Test
@@ -333,10 +353,14 @@ class OriginUploadsTest {
     }
 
     private static Edition edition(int segments, int seed) throws IOException {
+        return edition(segments, segment -> seed + segment);
+    }
+
+    private static Edition edition(int segments, IntUnaryOperator seeds) throws IOException {
         Path files = Files.createTempDirectory(folder, "package");
         StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:4\n");
         for (int i = 0; i < segments; i++) {
-            Files.write(files.resolve(i + ".ts"), TestSegments.bytes(1_000, seed + i));
+            Files.write(files.resolve(i + ".ts"), TestSegments.bytes(1_000, seeds.applyAsInt(i)));
             playlist.append("#EXTINF:4,\n").append(i).append(".ts\n");
         }
         return new Edition(Files.writeString(files.resolve("index.m3u8"), playlist + "#EXT-X-ENDLIST\n"));

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpSourceTest {
     private static final Patience ONCE = new Patience(Duration.ofSeconds(20), 30, 1);
@@ -203,13 +204,23 @@ class HttpSourceTest {
     @ParameterizedTest
     @CsvSource({"1", "2", "3", "4", "5"})
     void anAnswerWithoutALengthThatBreaksOffIsNotTakenForTheFile(int cut) throws Exception {
+        readWhileAnswersBreakOff(List.of(cut));
+    }
+
+    @Test
+    @ExpectedToFail(value = "such an answer looks like a whole one", withExceptions = AssertionError.class)
+    void twoAnswersInARowThatBreakOffAreNotTakenForTheFile() throws Exception {
+        readWhileAnswersBreakOff(List.of(4, 5));
+    }
+
+    private static void readWhileAnswersBreakOff(List<Integer> cuts) throws Exception {
         try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> {
                 for (int answer = 1; !server.isClosed(); answer++) {
                     try (Socket caller = server.accept()) {
                         var lines = new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8));
                         lines.lines().takeWhile(line -> !line.isEmpty()).forEach(_ -> {});
-                        String body = answer == cut ? "half" : "half and half";
+                        String body = cuts.contains(answer) ? "half" : "half and half";
                         caller.getOutputStream()
                                 .write(("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + body).getBytes(UTF_8));
                     } catch (IOException _) {
