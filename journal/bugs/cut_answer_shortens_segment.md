@@ -11,3 +11,5 @@
 **Test.** `HttpSourceTest.anAnswerWithoutALengthThatBreaksOffIsNotTakenForTheFile`.
 
 **Cost.** One more request for each file of such a source. Two answers in a row that are both cut still pass for a manifest or a live segment.
+
+**Still open.** `HttpSourceTest.twoAnswersInARowThatBreakOffAreNotTakenForTheFile` is expected to fail. HTTP gives such an answer no sign of its end, so more readings would only ask for more cuts in a row, and refusing them would refuse every such source. Neither was built.

@@ -18,3 +18,4 @@ no origin then shows, at the same sizes, and whose later disk returns afterwards
 **Cost.** An upload starts over if one origin got none of it.
 
 **Test.** `OriginUploadsTest.aDraftIsNotResumedWhileAnOriginRunsOnADiskThatLacksIt`.
+What is left is shown by `aDraftIsNotResumedWithOtherBytesWhileOriginsRunOnCopiesFromItsMiddle`, which is expected to fail. It needs every origin that had the changed segment to run on such a copy. Only hashes in the fingerprint would close it, and that was not tried.

@@ -11,3 +11,6 @@
 **Test.** `SourceBytesTest.aFileThatIsReplacedByALargerOneIsRefused` and `filesWithNewDatesAndTheSameSizesAreComparedWithWhatWasRead`.
 
 **Cost.** A CRC of each segment, and a `stat` for each local read. A source whose ETags differ from one answer to the next is read twice.
+
+**Still open.** `SourceBytesTest.aReplacementThatStandsStillHalfWayIsRefused` is expected to fail. The title then has what the source itself has, at two readings. Had the replacement stopped a moment before `publish` began, nothing would show it.
+Refusing every file with a new date was not built, since it would refuse a package that was only copied again.

@@ -11,8 +11,11 @@ import hearthcast.core.catalog.Title;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.Input;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,52 @@ class TemplatesTest extends PackageStage {
         assertThat(PlayingOrder.of(title, 2, cluster.stored::get))
                 .map(key -> new String(cluster.stored.get(key), StandardCharsets.UTF_8))
                 .containsExactly("1", "2", "3", "4");
+    }
+
+    /** Each period is its offset and its length in ms. The file has four segments of 2 s, and one of 20 ms. */
+    @ParameterizedTest
+    @CsvSource({
+        "0+4000 4000+4000, 12345",
+        "0+3000 3000+3000 6000+2000, 12345",
+        "0+4017 3983+4000, 12345",
+        "0+2000 6000+2000, 145",
+        "4000+2000 0+8000, 312345",
+        "0+8000 0+8000, 1234512345",
+        "2000+2000, 12345"
+    })
+    void periodsThatShareAnIndexedFileEachPlayTheirPartOfIt(String periods, String played) throws Exception {
+        ByteBuffer file = ByteBuffer.allocate(97).putInt(92).put("sidx".getBytes(StandardCharsets.UTF_8));
+        file.putInt(0).putInt(1).putInt(1000).putLong(0).putInt(5);
+        List.of(2000, 2000, 2000, 2000, 20)
+                .forEach(ms -> file.putInt(1).putInt(ms).putInt(0));
+        Files.write(
+                folder.resolve("v.mp4"),
+                file.put("12345".getBytes(StandardCharsets.UTF_8)).array());
+
+        assertThat(playedOfOneFile(periods, "indexRange='0-91'")).isEqualTo(played);
+        assertThat(cluster.text("show/v.mp4")).endsWith("12345");
+    }
+
+    @Test
+    void periodsThatShareAFileWithoutAnIndexPlayItOnce() throws Exception {
+        write("v.mp4", "film");
+
+        assertThat(playedOfOneFile("0+4000 4000+4000", "")).isEqualTo("film");
+    }
+
+    private String playedOfOneFile(String periods, String index) throws Exception {
+        StringBuilder all = new StringBuilder();
+        for (String period : periods.split(" ", -1)) {
+            String[] times = period.split("\\+", 2);
+            all.append("""
+                    <Period duration='PT%sS'><AdaptationSet><Representation id='v'><BaseURL>v.mp4</BaseURL>
+                    <SegmentBase timescale='1000' presentationTimeOffset='%s' %s/>
+                    </Representation></AdaptationSet></Period>""".formatted(Integer.parseInt(times[1]) / 1000.0, times[0], index));
+        }
+        Title title = publish(new Edition(write("m.mpd", mpd(all.toString()))));
+        return PlayingOrder.of(title, 2, cluster.stored::get).stream()
+                .map(key -> new String(cluster.stored.get(key), StandardCharsets.UTF_8))
+                .collect(Collectors.joining());
     }
 
     @Test

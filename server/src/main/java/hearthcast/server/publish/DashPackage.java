@@ -8,6 +8,7 @@ import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Segment;
 import hearthcast.server.publish.Representation.Address;
 import hearthcast.server.publish.Representation.Slot;
+import hearthcast.server.publish.SegmentIndexBox.Index;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ final class DashPackage {
     /** So little of a last segment may lie within its period, and its lack not be worth a notice. */
     private static final int ROUNDING_MS = 500;
 
+    /** Sound is cut between its frames, and so misses a period's bounds by less than this. */
+    private static final int SLIVER_MS = 100;
+
     private final PackageFiles files;
     private final Mpd mpd;
     private final List<String> notices = new ArrayList<>();
@@ -40,6 +44,12 @@ final class DashPackage {
     private final Map<Representation, Slot> firstSlots = new HashMap<>();
 
     private final Set<Segment> spares = new HashSet<>();
+
+    /** Where the periods begin in each file that holds a whole representation. */
+    private final Map<String, Set<Long>> offsets = new HashMap<>();
+
+    /** The bytes that were listed last of each representation's file, if periods divide it between them. */
+    private final Map<String, String> listedLast = new HashMap<>();
 
     private boolean renamed;
     private int segments;
@@ -61,6 +71,10 @@ final class DashPackage {
     private Presentation read() {
         Map<String, Rendition> renditions = new LinkedHashMap<>();
         Map<String, List<Reference>> listings = new HashMap<>();
+        mpd.representations().stream()
+                .filter(Representation::isOneFile)
+                .forEach(one -> offsets.computeIfAbsent(fileOf(one), _ -> new HashSet<>())
+                        .add(one.millisInPeriod(0)));
         for (Representation one : mpd.representations()) {
             List<Segment> listed = one.isOneFile() ? ofFile(one) : ofSlots(one);
             renditions
@@ -103,13 +117,42 @@ final class DashPackage {
             throw one.bad("it has no SegmentTemplate, SegmentList or BaseURL");
         }
         long startMs = one.period().startMs();
-        Address index = one.index();
-        List<Segment> indexed =
-                index == null ? List.of() : SegmentIndexBox.read(files, reference(one, index, Kind.SEGMENT), startMs);
+        Address range = one.index();
+        Index index = range == null ? null : SegmentIndexBox.index(files, reference(one, range, Kind.SEGMENT), startMs);
         int durationMs = Math.clamp(one.period().durationMs(), 0, Integer.MAX_VALUE);
-        return !indexed.isEmpty()
-                ? indexed
+        List<Segment> all = index != null && !index.segments().isEmpty()
+                ? index.segments()
                 : List.of(new Segment(reference(one, one.file(), Kind.SEGMENT), startMs, durationMs, false));
+        if (offsets.getOrDefault(fileOf(one), Set.of()).size() < 2) {
+            return all;
+        }
+        List<Segment> within = index == null ? List.of() : inPeriod(one, index);
+        List<Segment> part = within.isEmpty() ? all : within;
+        String last = listedLast.put(fileOf(one), bytesOf(part.getLast()));
+        return bytesOf(part.getFirst()).equals(last) ? part.subList(1, part.size()) : part;
+    }
+
+    private static String fileOf(Representation one) {
+        return one.key() + " " + Uris.path(one.file().uri());
+    }
+
+    /** Those that reach into it by more than a sliver, and little ones at its bounds, such as the tail of the sound. */
+    private static List<Segment> inPeriod(Representation one, Index index) {
+        long periodMs = one.period().durationMs() == Mpd.UNKNOWN
+                ? Long.MAX_VALUE
+                : one.period().durationMs();
+        List<Segment> within = new ArrayList<>();
+        double time = (double) index.time();
+        for (int i = 0; i < index.segments().size(); i++) {
+            Segment segment = index.segments().get(i);
+            long fromMs = one.millisInPeriod(0) + Math.round(time * 1000 / (double) index.timescale());
+            long overlapMs = Math.min(periodMs, fromMs + segment.durationMs()) - Math.max(0, fromMs);
+            if (overlapMs >= (segment.durationMs() < ROUNDING_MS ? -SLIVER_MS : SLIVER_MS)) {
+                within.add(segment);
+            }
+            time += (double) index.durations().get(i);
+        }
+        return within;
     }
 
     /** Where only arithmetic gives the count, packagers write a segment more or fewer, and players ask for either. */

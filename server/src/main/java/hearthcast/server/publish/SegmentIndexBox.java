@@ -32,10 +32,6 @@ final class SegmentIndexBox {
     }
 
     /** Empty if the range holds no such box, as in WebM. {@code startMs} is where the file begins on the timeline. */
-    static List<Segment> read(PackageFiles files, Reference range, long startMs) {
-        return index(files, range, startMs).segments;
-    }
-
     static Index index(PackageFiles files, Reference range, long startMs) {
         long size = files.stat(range).size();
         PackageFiles.end(range, size);

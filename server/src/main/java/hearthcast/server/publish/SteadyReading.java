@@ -60,7 +60,8 @@ final class SteadyReading {
             }
             Files doubtedFrom = verdict == Verdict.EXCUSED ? Files.UNVERSIONED : Files.BEGIN_ALIKE;
             if (known.get().compareTo(doubtedFrom) >= 0) {
-                int[] now = afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
+                int[] now =
+                        afresh.get().stream().mapToInt(one -> Crc.of(one.get())).toArray();
                 if (!Arrays.equals(now, checksums)) {
                     throw changed();
                 }
