@@ -10,4 +10,7 @@
 
 **Test:** `LiveAdsTest.aSourceThatDatesEachAnswerAnewReplaysNothingWhenItsPlaylistLags`. The tests were written after the fix, and then seen to fail on the code before it.
 
-**Left:** without a tag, such a source cannot be told from an encoder that restarts on the same pictures.
+**Without a tag** it still happened, since an encoder that restarts on the same pictures also gives the same bytes a new date. But that encoder has yet to write the newest file that was taken.
+So if that one has a new date too, the playlist counts as lagging. The same test without tags was seen to fail first, and `anEncoderThatWritesTheSamePicturesAgainHasRestarted` guards the other side.
+
+**Cost:** one more request for each reading of a playlist that lags. Behind such a source, an encoder that goes back up to 32 numbers and writes the very same bytes is waited for until it has caught up.

@@ -15,5 +15,15 @@
 **The rest.** A model tester of the fixes showed that the gateway forgot the end at a restart, or after eight other titles. It now fetches the newest index of the edition of tuning in, once, if it has no recent one.
 The same test has a restart, and that was seen to fail first. The case held in both forms, and as a control. This may delay one reload by 2 s.
 
-**Left.** After a restart only that edition is looked at, so a viewer who had followed a takeover before the end is still led on. So is one whose old index is out of reach while the new edition is live, since that is how a takeover looks.
-`ChannelPlayerTest.aPlayerThatFollowedATakeoverStaysWithItsEndThroughARestart` shows the first, and is expected to fail. The second has no test.
+**Later editions.** That looked only at the edition of tuning in, so a viewer who had followed a takeover was still led on after a restart. A model that fixed this found two more ways by reading: an index up to 15 s old
+was trusted, so an end between two reloads was passed; and a recording that had replaced the channel did not count as an end. The gateway now asks once for the newest index of each edition of the name from that of tuning in,
+in order, and remembers how far each such audience has come. Since ids can leap, it looks among the 4,096 after the first and before the newest.
+
+`aPlayerThatFollowedATakeoverStaysWithItsEndThroughARestart`, `anEndThatCameBetweenTwoReloadsIsNotPassed` and `aPlayerThatFollowedItsChannelIntoARecordingStaysThere` were seen to fail first.
+It costs one more reload of the old edition at each takeover, and after a restart up to 2 s, once, for each edition whose index is out of reach.
+
+**Left.** A player is still led on if the ended edition's last index is out of reach, or purged, while the new edition is live. Neither the catalogue nor the new index says whether the old one ended, and that is just how a takeover looks.
+
+**Tried.** Refusing until the old index has been had closes it, but then a takeover after the loss of an origin gets 503 for as long as that origin is away:
+`editionsThatWereReplacedWithoutAnEndAreAskedForOnceHoweverManyTheyAre` failed so. It was undone. Having the publisher record the end in the next edition changes a format, and was not tried.
+`ChannelPlayerTest.anEndWhoseIndexIsOutOfReachIsNotPassed` is expected to fail.

@@ -9,6 +9,9 @@ It recovered each time, and lost 4 s where sound had its own playlist. With no o
 
 **Cause.** The source changes its segments' discontinuity numbers, which RFC 8216 forbids. The gateway keeps them, so the two differ.
 
-**Why it is left.** An undo would again stop hls.js for good at an encoder's restart, which needs no outage. Taking on the source's count would change the numbers of players that saw the tag; it was not tried.
+**Why it is left.** No playlist can satisfy both sides. The fallback gives one segment the count 1 while the tag is listed and 0 afterwards. The gateway can keep that segment's number or follow the fallback, and it does not write the fallback's text.
+
+**Tried.** Following the source again, by leaving out the splice, made this entry's test pass and `aSegmentKeepsItsDiscontinuityNumber...` fail: segment 498 changed its count.
+That stops hls.js for good at an encoder's restart, which needs no outage, so it was undone.
 
 **Test.** `LiveAdsTest.aDiscontinuityThatHasSlidOutIsCountedAsTheFallbackCountsIt` is expected to fail.

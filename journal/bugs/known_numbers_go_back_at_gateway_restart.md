@@ -13,3 +13,8 @@ fetches the earlier edition's last index and numbers on from that. Having the pu
 
 **Cost.** A new file, `numbering`, and one small write for each edition of a channel that is played. The write is not waited for, so a crash in that moment leaves the earlier edition in it, which is then joined again.
 If the earlier edition's index can no longer be had, the new one is sent as published. `GatewayRestartTest.duringOneWhoseForerunnerIsGone` shows that, and is expected to fail.
+
+**Tried for that.** The file also held a bound 32 numbers ahead of each playlist, renewed before it was reached, and a new edition was numbered on from the bound. That test passed.
+But an edition that merely carries on, as after the loss of an origin, was then renumbered too: its players got two segments twice, after a discontinuity, and numbers 34 apart from the fallback's.
+`duringOneThatCarriesOnFromAForerunnerThatIsOutOfReach` failed so, and passes without it. That is the usual reason for an index to be out of reach, so it was undone.
+Storing the exact numbers should tell the two apart. It needs a synced write to the box's flash for every index that is played, and a calendar to know yesterday's numbers by. That was not tried.

@@ -14,4 +14,11 @@
 
 **Cost:** when the only origin in reach has restarted, a channel changes edition, and waits if control is down too.
 
-**Left:** if every origin returns with a disk from before the takeover, none can tell.
+**Left:** if every origin returns with a disk from before the takeover, none can tell. `FenceTest.aKeyGetsNoOtherBytes...` is expected to fail.
+
+**Tried for that.** A fix is possible: `Fence.confirm` believes only an origin that vouches, so that a channel changes edition whenever all origins have restarted. That test then passed.
+But an origin cannot tell an old disk from its own, so this applies to every restart of a cluster's only origin. On real processes the channel then went on in a new edition 3.9 s after the origin was back.
+With control down it stood still for all the 35 s that were watched, against the manual's promise, and `OriginsTest.aClaimShutsEarlierPublishersOutOfEveryOriginEvenThroughARestart` failed.
+
+It was undone, by judgement and not because it fails: it changes what follows the commonest fault, with no time left to test that under standbys,
+for a bug that needs every disk rolled back and a publisher that was paused or cut off from the takeover until then.

@@ -10,4 +10,7 @@
 
 **Test:** `LiveFieldTest.rungsStandInForEachOtherOnlyIfTheyNumberEachMomentAlike`.
 
-**Left:** undated rungs whose numbers differ by exactly one cannot be told from a rung that is a moment late.
+**Left:** undated rungs whose numbers differ by exactly one cannot be told from a rung that is a moment late. `LiveFieldTest.undatedRungsWhoseNumbersDifferByOneDoNotStandInForEachOther` is expected to fail.
+
+**Tried:** demanding equal numbers passed that test, and took the lower rung from an ordinary ladder whose playlists are read a moment apart (`anUndatedRungThatIsAMomentLateStandsIn`). It was undone.
+Only the timestamps inside the segments could tell, and encrypted ones hide them. Reading those was not tried.

@@ -11,3 +11,7 @@
 **Test:** `LivePeriodsTest`, with `anAdThatCannotBeReadHoldsUpNothingAfterIt`. The tests were written after the fix, and then seen to fail on the code before it. `LiveTimelineTest.aFileOfTheEncodersLastRun...` keeps the old rule's purpose.
 
 **Cost:** one more request for each stored segment. An encoder that restarts, keeps its old initialisation segment and is late with its very first segment has a leftover published in its place.
+
+**Tried for that:** taking every old file of the first period for a leftover. `LiveTimelineTest.norIsItIfTheEncoderKeepsItsInitialisationSegmentAndIsLateWithItsFirst` then passed,
+but a channel that opens with stored files never started (`aChannelThatOpensWithStoredFilesPlaysThem`). It was undone, and the first test is expected to fail.
+Until the encoder writes its first segment, the two sources answer alike, and nothing bounds how late that is.

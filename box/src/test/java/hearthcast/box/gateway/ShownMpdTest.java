@@ -183,6 +183,27 @@ class ShownMpdTest {
         assertThat(textAt(105, both.getLast())).contains("Offset=\"1800000000\"");
     }
 
+    @Test
+    @ExpectedToFail(value = "the period goes on, and its end is taken back", withExceptions = AssertionError.class)
+    void aHoleThatAnOutageLeavesLiesBetweenPeriods() {
+        window = " timeShiftBufferDepth=\"PT20S\"";
+        Contents last = contents(0, 0, new Period(0, "a", 0, 38));
+        textAt(38, last);
+        textAt(80, last);
+
+        assertThat(new LiveMpd(textAt(96, contents(0, 0, new Period(0, "a", 76, 96, -76)))).periods())
+                .hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it turns static, which Shaka Player miscounts", withExceptions = AssertionError.class)
+    void anEndThatBringsNoSegmentLeavesTheMpdDynamicForThoseWhoWatch() {
+        List<Contents> both = runningAndEndedFrom1970();
+        textAt(100, both.getFirst());
+
+        assertThat(textAt(102, both.getLast())).doesNotContain("static");
+    }
+
     private List<Contents> runningAndEndedFrom1970() {
         String text = """
                 <MPD KIND publishTime="2027-01-01T00:00:00Z"><Period id="0" start="PT0S"><AdaptationSet><Representation>

@@ -133,6 +133,19 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
+    @ExpectedToFail(value = "the old run is dropped at once", withExceptions = AssertionError.class)
+    void anUndatedPlaylistKeepsASegmentInCommonThroughAnOutage() throws Exception {
+        cdn.script = ask -> plain(ask, 0);
+        start("/v.m3u8");
+        run(4);
+        String newest = playlist("v.m3u8").lines().toList().getLast();
+        nowMs += 45_000;
+        run(3);
+
+        assertThat(playlist("v.m3u8")).containsAnyOf(newest, "PROGRAM-DATE-TIME");
+    }
+
+    @Test
     void anEncoderThatSkipsAFewNumbersKeepsItsOwnInEveryRung() throws Exception {
         cdn.script = ask -> switch (ask.name()) {
             case "top.m3u8" -> ok(PackageStage.master("v.m3u8", "w.m3u8"));
