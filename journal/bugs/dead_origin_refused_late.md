@@ -30,3 +30,5 @@ The first of them passed as first written, because the new shards got an answer 
 
 **Tests.** In `OriginOutageTest`: `anOriginThatTakesNoConnectionIsNotSaidToBeAtItsCap`, `anOriginThatIsKilledInMidSegmentIsNotSaidToBeSlow` and `whatOnlyALongDeadOriginHasIsRefusedWithinTwoSeconds` were written first and seen to fail.
 Three more pin what the fix must keep. Of those, `aRequestWaitsForAnOriginThatIsRestarting` is stricter than it was, since its origin is now silent to shards too. The case's three refusals took 1.4 s each, and its control held.
+
+On real processes, with schedulers that restarted after the origin's death, the first 503 took 1.6 s and said `UNAVAILABLE`, against 6.6 s and `NO_CAPACITY`.

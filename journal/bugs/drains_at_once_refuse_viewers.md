@@ -26,3 +26,7 @@ With one drain, or none, nothing changes.
 
 **Tests.** In `DrainedShardsTest`, seen to fail first: `aViewerFindsTheBoxesThatAreYetToMoveWhenOneDrainFollowsAnotherAtOnce`, `aViewerFindsTheBoxesThatHaveMovedWhenTwoDrainsArriveAsOne`, `viewersFindTheBoxAtEveryMomentOfTwoDrains`
 and `aViewerFindsTheBoxesThatAreYetToReturnWhenBothDrainsAreUndone`. `aSchedulerThatWasDrainedAndStoppedIsNotAskedWhileAnotherHasTheBoxes` pins what the fix must keep.
+
+**On real processes** the fix is not shown. With three boxes, two runs refused none of 102 requests during the drains, but the one run without the fix refused none of 51 either.
+After both drains were undone, the first run with the fix refused 1 of 35, at a load of 200 on 32 cores, and its reason was not recorded. The second, which would have recorded it, refused none of 39, as did the run without the fix.
+That refusal was not traced. In virtual time, undoing with three boxes refuses none of 880 requests, against 26 before.

@@ -16,3 +16,5 @@ A home whose shard loses that poll, or takes over 0.25 s to answer, can still be
 
 **Tests.** `TwoOriginsTest.anOriginThatStandsBackAgainAfterTheOthersStallCostsNoRequest` was seen to fail first, with 7 of its 12 homes refused. `whatOneOriginLacksWhileTheOtherIsDeadIsRefusedWithinTwoSeconds` pins what the fix must keep.
 Its first draft allowed 1 s, which nothing promises, and showed the cost above.
+
+On real processes, with 60 homes, five stalls of 4.7 to 7 s gave 3 to 11 refusals each without the fix, and none with it.
