@@ -145,7 +145,7 @@ From the last eight testers, at e04b115a and on the fixes since.
 
 - **Seen once:** with no scheduler, Shaka stood still for 5 s on live DASH before it went on at the fallback. `hearthcast-live/` names are never redirected.
 - **Seen once:** GStreamer's live `dashsink` channels had not ended 25 s after their packager, which may write no final MPD.
-- **Seen once:** a player that had followed edition 1 into 2 got lower numbers for its end once edition 3 began (`OpenTitles.isLeftBehind`).
+- **Seen once:** a player that had followed edition 1 into 2 got lower numbers for its end once edition 3 began (`OpenTitles.isLeftBehind`). Since [shown and fixed](bugs/numbers_go_back_at_replaced_end.md).
 - **Seen once:** after the cap fell to 0.1 Mbps, a live ladder's fallback was offered for 2 to 3 s more, and Shaka sent it one request.
 - A key that changes under its name, or a full window, may renumber discontinuities. Lowering `--share-percent`, or a publisher's outage just longer than the window, may meet [the fallback's other numbers](bugs/fallback_has_other_numbers.md).
 - With a fallback and no scheduler, `LocalFirst` gives up after 0.2 s even on a file that cannot be redirected.
@@ -174,7 +174,7 @@ From a model tester of the fixes, at 6cf84bec.
 
 From another, at 6cf84bec.
 
-- **Seen once:** `control restore --index 0` with another cluster's admin token exits with 0 while control runs, into a folder that no replica has locked. A refusal counts as "stopped". `ledger restore` exits with 2.
+- **Seen once:** `control restore --index 0` with another cluster's admin token exits with 0 while control runs, into a folder that no replica has locked. A refusal counts as "stopped". `ledger restore` exits with 2. Since [shown and fixed](bugs/restore_takes_refusal_for_stopped.md).
 - **Seen, at e04b115a too:** a box with a title in its cache holds middle and top segments for their full 2 s with 800 Mbps idle, more often than one that fetches from central. The client read no playlist and asked back to back, so it needs a real player.
 - `Central.spare` counts an origin that stands back or has no share as heard, so beside a dead one the early refusal may not come.
 - Origins read files on up to 512 platform threads a pool, each with its own cached buffer. Memory with 16 MiB segments, and over 512 calls that wait on a paused peer, were not tried.
