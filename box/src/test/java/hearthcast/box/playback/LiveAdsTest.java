@@ -139,7 +139,7 @@ class LiveAdsTest extends CdnStage {
         start("/v.m3u8");
         run(4);
         String newest = playlist("v.m3u8").lines().toList().getLast();
-        nowMs += 45_000;
+        nowMs = START_MS + 49_000;
         run(3);
 
         assertThat(playlist("v.m3u8")).containsAnyOf(newest, "PROGRAM-DATE-TIME");
