@@ -105,11 +105,11 @@ Nothing was run for this page but the tests that are expected to fail. Fixes wer
 | 4 | A box does not give way | **Open** | [Narrowed in virtual time](bugs/jitter_hides_short_buffer.md), and [not measured again](bugs/household_loses_its_line.md) (X14). | The household's own upload |
 | 5 | A wrong calendar resets the allowance | **No fix is possible** | [Fixed](bugs/lagging_calendar_resets_limit.md) while the box's calendar or its scheduler's is right. With both wrong, nothing knows the month. | |
 | 6 | A box exceeds 128 MB | **Open** | [142 MB and 0.16 cores](bugs/busy_box_misses_its_marks.md) (X13) | A box that fills its uplink |
-| 7 | An upgrade resends 8.6% | **Open** | It held in one calm run from 7b5679c, with 243,210 bytes. No fix was aimed at the stall after a restart, so a busy machine may still miss the audit's 5%. F3 allows that stall. | None |
+| 7 | An upgrade resends 8.6% | **Open** | It held in one calm run from 7b5679c, with 243,210 bytes. No fix was aimed at the stall after a restart, so a busy machine may still miss the audit's 5%. F3 allows that stall. | An upgrade has fetched 9%; no test |
 | 8 | Signed URLs expire | **Open** | [Fixed](bugs/known_signed_urls_expire.md), except for a package whose paths change with each reading (O13). `FreshUrlsTest.aSegmentIsReadThroughAnExpiry...` shows it. | An in-place title stops playing |
 | 9 | A paused viewer loses its edition | **Not a broken promise** | It [now has three hours](bugs/paused_viewer_loses_edition.md), the most that O24 gave. | |
 | 10 | A live crowd ends on the lowest rung | **Not a broken promise** | With the cap full, B6 allows [those downgrades](steering-players.md#the-live-crowd-again). With the cap free it is [a bug of its own](bugs/calm_live_ladder_has_no_fallback.md). † | |
-| 11 | Calm drills downgrade too much | **Open** | [Missed marks](../docs/results.md#drills), which were not measured again (B6). | None |
+| 11 | Calm drills downgrade too much | **Open** | [Missed marks](../docs/results.md#drills), which were not measured again (B6). | Calm drills downgrade more; no test |
 | 12 | Some homes cannot connect | **Not a broken promise** | X15's source, [the protocols](../docs/protocols.md#reaching-a-home), excludes neighbours behind one carrier's NAT. No line promises that housemates pair. † | |
 | 13 | A dead origin keeps its share | **Not a broken promise** | F8 and C7 say so. † | |
 | 14 | Small fleets fail over slowly | **Open** | A mark of speed: see [weak tests](weak-tests.md), 6. The idle cases are in its 19. | A first lease takes three round trips |
@@ -189,12 +189,12 @@ These and the contradictions end the list of promises. All are from reading.
 | b2 | Old disks | Resolved: two old ones [take what the third has](bugs/old_disks_undo_restore.md), and `docs/replication.md` says so. |
 | b3 | A partial restore | Resolved by [the fix](bugs/partial_restore_is_overruled.md). Both pages say that the restored ones wait. |
 | b4 | Paid twice | Resolved by [the refusal](bugs/known_replay_paid_twice.md), but for the known issue of `--accept-replays`. |
-| b5 | Losing all disks | **Still so** in words. The runbook's promises come with their assumption that one replica keeps its disk, and it links to both pages. |
+| b5 | Losing all disks | Resolved: the runbook now gives promise 4's assumption, and what losing all three disks costs. |
 | b6 | `inbound_mbps` | Resolved: both pages say that 0 lets nothing cross, as the code has it. |
 | b7 | The gateway's time | Resolved: the results now give the 7 s, and a starved box is a known issue. The audit allows 7.5 s at its client. |
-| b8 | A box's memory | **Still so,** and a known issue (other 6) |
+| b8 | A box's memory | The 128 MB stay, and `docs/box.md` names the known issue (other 6). |
 | b9 | Replaced editions | Resolved by [the fix](bugs/paused_viewer_loses_edition.md): three hours on both. |
 | b10 | Title ids | **Still so,** and a known issue (manual 2). The stronger sentence stays. |
-| b11 | Symmetric routers | **Still so** in the README's limits, which name only two symmetric homes. `docs/protocols.md` is right. |
+| b11 | Symmetric routers | Resolved: the README's limits say what `docs/protocols.md` does. |
 | b12 | A region without schedulers | Resolved: `docs/promises.md` now says that a fallback comes first, as in `LocalFirst`. |
-| b13 | Upgrading from 0.1.0 | **Still so.** The first release whose data must open is 3c44df0, a 0.2.0, and the changelog does not say so. |
+| b13 | Upgrading from 0.1.0 | Resolved: the changelog says that the first release is 3c44df0, a 0.2.0. |
