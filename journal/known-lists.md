@@ -23,7 +23,7 @@ Nothing was run for this page but the tests that are expected to fail. Fixes wer
 | 2 | A newer backup is restored after a close | **Open** | [Fixed](bugs/known_newer_backup_never_paid.md) for this release's restores. An earlier release's left no mark, so only counts are compared, and the credit between can still be lost (B4, L11). `ReconcilerTest.aNewerBackupIsRefusedOrPaid...` pays 3 receipts of 4. | Credit between two ledger backups |
 | 3 | A restore drops balances | **No fix is possible** | [Fixed](bugs/restore_drops_paid_balances.md) for all that the last close records. Credit after both files is on no disk, as L11 says. | |
 | 4 | Pay exceeded playback by 2.4% | **Not a broken promise** | L2 pays [for verified bytes](bugs/work_that_cannot_be_paid.md), played or not. The audit's rule [is no longer blind](weak-tests.md), and held at e04b115a. The starved run was not repeated. † | |
-| 5 | A restored control goes back on commands | **Open** | [Fixed](bugs/restored_control_undoes_cap.md) for a few stale servers. If most are stale [or empty](leads/money.md#the-operators-tools-at-e04b115a), an old cap or revocation holds until the others return (C23, B5). `RecallTest.aLoweredCapHoldsThroughARestore...` shows the cap, with empty disks. | Origins go back to an older, higher cap |
+| 5 | A restored control goes back on commands | **Open** | [Fixed](bugs/restored_control_undoes_cap.md) for a few stale servers, and for empty ones. If most are stale, an old cap or revocation holds until the others return (C23, B5). `RecallTest.aLoweredCapHoldsThroughARestore...` shows the cap, with old disks. | Origins go back to an older, higher cap |
 | 6 | `recover` opens no gap | **Fixed** | [Its entry](bugs/recover_reuses_home_id.md), and [a late server's `--undo`](bugs/late_server_loses_drain.md) | |
 | 7 | A forced epoch collides | **Fixed** | [Its entry](bugs/known_forced_epoch_collides.md) | |
 | 8 | A live segment is on one origin | **Not a broken promise** | [Fixed](bugs/live_segment_on_one_origin.md) while the publisher runs and has room. After that, a lost disk costs refusals, as F1 and O18 allow. | |
@@ -40,13 +40,13 @@ Nothing was run for this page but the tests that are expected to fail. Fixes wer
 |--:|---|---|---|---|
 | 1 | A DASH timeline goes back | **Not a broken promise** | [Fixed](bugs/known_dash_timeline_rewritten.md), also [if the box was down](bugs/new_edition_while_box_is_down.md). If the old index then takes over 2 s, players reload, which O32 allows for DASH. | |
 | 2 | HLS numbering is only in memory | **Open** | [Fixed](bugs/known_numbers_go_back_at_gateway_restart.md), unless the edition changed while the box was down and the old index is gone. Numbers then go back (O32, G6): `GatewayRestartTest.duringOneWhoseForerunnerIsGone`. | A live playlist's numbers go back |
-| 3 | Two contents under one key | **Open** | [Fixed](bugs/known_two_contents_under_one_key.md), unless every origin returns with a disk from before the takeover (O27, F1). None can tell, and `Repair` compares no hashes. `FenceTest.aKeyGetsNoOtherBytes...` shows it. | Two contents for one live segment |
-| 4 | An error text is published | **Open** | [Fixed](bugs/known_error_text_published.md) for sound and video. Plain text still passes for subtitles, a key, or a live segment without a media extension in a lone playlist (O14). `SourceBytesTest.anErrorTextIsNoSubtitles`, `anErrorTextIsNoKey` and `LiveCdnTest.anErrorTextIsNoSegment...` show the three. | A source's error message as subtitles or a key; as a live segment |
+| 3 | Two contents under one key | **Open** | [Fixed](bugs/known_two_contents_under_one_key.md), unless every origin returns with a disk from before the takeover (O27, F1). A fix for that was tried and undone. `FenceTest.aKeyGetsNoOtherBytes...` shows it. | Two contents for one live segment |
+| 4 | An error text is published | **Open** | Fixed for [sound and video](bugs/known_error_text_published.md), [subtitles and keys](bugs/error_text_as_subtitles_or_key.md) and [live segments](bugs/error_text_as_live_segment.md). A message that could be such a file still passes (O14). `SourceBytesTest.anErrorTextOfAKeysLengthIsNoKey` shows it. | A source's error message as a key or subtitles |
 | 5 | A growing live file is cut short | **Open** | [Fixed](bugs/known_growing_file_cut_short.md) at the gateway, once the next is listed. The library misses what is added after that (V5). | Misses the end of a live file |
 | 6 | A live seam repeats a time | **Not a broken promise** | O30 and O32 promise a discontinuity and no reload, and nothing of the times or the window [at a seam](live-numbering.md). No real HLS player was tried across this one. † | |
 | 7 | ffmpeg plays half of an xlink source | **Not a broken promise** | Remote periods are published in place, and their files served: `CdnTest.remoteElementsArePublishedInTheirPlace...`. O10 promises no more. The ffmpeg case was not run again, or traced. † | |
 | 8 | A stale server answers | **Not a broken promise** | F13 and S12 say so. Homes [now leave it](bugs/stale_scheduler_hides_rotation.md). | |
-| 9 | Commands pass while a server is silent | **Open** | [Fixed](bugs/silent_server_lacks_revocation.md) for `revoke` and `purge`. `apply`, and `set` of anything but a lower cap, still name a silent server and exit with 0. C1 allows that, and C3 does not. A repeated `purge` is a known issue of its own. `InForceTest.setAndApplyFailWhileAServerIsSilent` shows the exit with 0. | `set` and `apply` exit with 0 |
+| 9 | Commands pass while a server is silent | **Open** | [Fixed](bugs/silent_server_lacks_revocation.md) for `revoke` and `purge`. `apply`, and `set` of anything but a lower cap, still name a silent server and exit with 0. C1 allows that, and C3 does not. A repeated `purge` is [fixed](bugs/repeated_purge_is_refused.md). `InForceTest.setAndApplyFailWhileAServerIsSilent` shows the exit with 0. | `set` and `apply` exit with 0 |
 | 10 | On-demand pieces have no CRC | **Not a broken promise** | Each has passed its signed hash, which is all that B1 and G2 ask. † | |
 | 11 | Unpublishing takes five minutes | **Not a broken promise** | C19 allows it. New titles and channels [are followed at once](bugs/new_channel_gets_no_relays.md). † | |
 | 12 | A box is named for what it lacks | **Not a broken promise** | It turns the lease away, and the viewer takes another source, as B9 and F2 allow. Not seen on these cores. † | |

@@ -185,3 +185,17 @@ From another, at 6cf84bec.
 
 - **Seen in two starts at a load of about 150:** `tools/homes/run` gave up, since control had no quorum when its first command's patience ended. Both started at a load of 12.
 - **Seen once, on a saturated machine:** in the audit's `one-way`, restarted ledger replicas took about 60 s to elect a leader. On a calm one [every rule held](weak-tests.md#the-one-way-drill).
+
+## At 64bf3a0a
+
+From model testers of clients' records under faults, and of clients and publishing. Their scripts and logs were lost with the machine.
+
+- A box's `/health` was 503 ten minutes after its full disk had been freed.
+- A standby waits 25 s for an origin whose reads hang, and so may an on-demand `publish`. A box whose reads hang waits 5 s for each cached segment.
+- **Seen once:** three dash.js players played 2 s in 6, and hls.js never started on a playlist of ffmpeg's `append_list`.
+- Shaka Player on dated live HLS stalls for 30 s after an encoder's restart.
+- ffmpeg gets 416 for a `data:` key that was moved out of a playlist with byte ranges.
+- Long thumbnail segments may mislead `markEarlyEnds`.
+
+The records of seeds 2301 to 2303, at loads of 130 to 440, had no wrong bytes in 13,433 fetches, no excess in 24,982 leases, none of 24,800 receipts lost or doubled, and the cap held in 47,364 windows.
+69 of 11,045 library requests ended up to 0.5 s late, which cannot be judged at that load.
