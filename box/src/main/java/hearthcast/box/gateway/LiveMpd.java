@@ -28,6 +28,7 @@ final class LiveMpd {
     private static final String START = "availabilityStartTime";
     private static final String OFFSET = "presentationTimeOffset";
     private static final String LENGTH = "mediaPresentationDuration";
+    private static final String UPDATE = "minimumUpdatePeriod";
 
     /** A representation that is more segments behind than this has stopped. */
     private static final int LAG_SEGMENTS = 2;
@@ -94,6 +95,20 @@ final class LiveMpd {
 
     long publishedMs() {
         return dateMs("publishTime");
+    }
+
+    /** How often players reload it, or 0 if they do not. */
+    long updateMs() {
+        return root.hasAttribute(UPDATE) ? millis(root, UPDATE) : 0;
+    }
+
+    /** Makes one that has ended dynamic, as it was while it ran. It keeps a length, which grows by {@code moreMs}. */
+    void runOnAs(LiveMpd running, long moreMs) {
+        root.setAttribute(LENGTH, duration(millis(root, LENGTH) + moreMs));
+        root.setAttribute("type", "dynamic");
+        Stream.of(START, UPDATE, "timeShiftBufferDepth", "suggestedPresentationDelay")
+                .filter(running.root::hasAttribute)
+                .forEach(name -> root.setAttribute(name, running.root.getAttribute(name)));
     }
 
     /** The checksums of a period's segments, by URI. */
@@ -224,6 +239,10 @@ final class LiveMpd {
             root.setAttribute(START, Instant.ofEpochMilli(startMs).toString());
         }
         root.setAttribute("publishTime", Instant.ofEpochMilli(publishedMs).toString());
+        return text();
+    }
+
+    String text() {
         try {
             return Dom.text(root);
         } catch (TransformerException e) {

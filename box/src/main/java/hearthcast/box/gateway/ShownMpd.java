@@ -24,6 +24,12 @@ final class ShownMpd {
     /** Those who were watching get the end on their own timeline, and then ask no more. */
     private static final Duration END_SEEN_WITHIN = Duration.ofSeconds(15);
 
+    /** Allowed for an update's way to a player, and for a timer that is late. */
+    private static final long RELOAD_TAKES_MS = 2000;
+
+    /** dash.js seeks to a dynamic MPD's end if it stalls near it, and may never finish that seek. */
+    private static final long BEYOND_END_MS = 10_000;
+
     /** dash.js looks for a static MPD's first segment in steps of half a second, and a timeline may count from 1970. */
     private static final Duration LONGEST_LEAD = Duration.ofDays(1);
 
@@ -53,6 +59,12 @@ final class ShownMpd {
 
     private @Nullable Long watchedUntilNs;
 
+    /** What players last got of the running channel, until they are told of its end. */
+    private @Nullable Shown running;
+
+    private @Nullable Shown closing;
+    private long closingUntilNs;
+
     /** What those get who tune in after the end. */
     private @Nullable Shown recording;
 
@@ -80,16 +92,34 @@ final class ShownMpd {
     Shown shown(long nowNs) {
         if (!shown.document().text().contains(" type=\"static\"")) {
             watchedUntilNs = nowNs + END_SEEN_WITHIN.toNanos();
-            return standstill.apply(shown, nowNs);
+            running = standstill.apply(shown, nowNs);
+            return running;
         }
         if (watchedUntilNs != null && nowNs - watchedUntilNs < 0) {
-            return shown;
+            return ending(nowNs);
         }
         if (recording == null) {
             String text = new LiveMpd(shown.document().text()).fromFirstSegment(LONGEST_LEAD.toMillis());
             recording = text == null ? shown : new Shown(Document.of(text), shown.edition());
         }
         return recording;
+    }
+
+    /**
+     * Those who were watching first get a dynamic MPD with a length, and the static one two updates later. Shaka Player, if it
+     * has had no length before, adds the time at which it tuned in to the static one's, and waits for the rest for good.
+     */
+    private Shown ending(long nowNs) {
+        if (running != null) {
+            LiveMpd mpd = new LiveMpd(shown.document().text());
+            mpd.runOnAs(new LiveMpd(running.document().text()), BEYOND_END_MS);
+            closing = new Shown(Document.of(mpd.text()), shown.edition());
+            closingUntilNs = nowNs
+                    + Duration.ofMillis(2 * mpd.updateMs() + RELOAD_TAKES_MS).toNanos();
+            watchedUntilNs = closingUntilNs + END_SEEN_WITHIN.toNanos();
+            running = null;
+        }
+        return closing != null && nowNs - closingUntilNs < 0 ? closing : shown;
     }
 
     /** Until a new edition has something for players, they keep what they have. */

@@ -12,41 +12,63 @@ import org.jspecify.annotations.Nullable;
  * <p>When the window starts within a period but after every segment that it knows, it sets its clock back to the last one,
  * and never forward again. When the window starts in a hole, it seeks there and stays. So while the channel stands still its
  * window is deep, and from then on the period before the hole has an end.
+ *
+ * <p>A publisher that returns first sends what it had taken before the outage, which lies before the window too. So players
+ * keep the MPD that they have until the channel has caught up, or has run for half a window without doing so. Shaka Player
+ * may freeze if that MPD gains segments.
  */
 final class Standstill {
     private static final Pattern DEPTH = Pattern.compile("(?<= timeShiftBufferDepth=\")PT[0-9.]+S");
     private static final String DEEP = "PT86400S";
 
     private String text = "";
-    private long movedNs;
+    private long movedMs;
     private boolean isStill;
     private boolean mayListHole;
 
-    /** What players get of {@link #text}, once they have asked. */
-    private @Nullable Document sent;
+    /** When the timeline started, to judge by the last segment before the standstill. */
+    private long zeroMs;
+
+    /** When it last moved after standing for half a window. */
+    private long resumedMs;
+
+    /** What players get, once they have asked. */
+    private @Nullable Shown sent;
 
     Shown apply(Shown shown, long nowNs) {
         String now = shown.document().text();
-        if (!now.equals(text)) {
-            // A publisher that has taken over may write the same segments anew.
-            isStill = isStill && endMs(now) == endMs(text);
-            movedNs = isStill ? movedNs : nowNs;
-            text = now;
-            sent = null;
-        }
-        Matcher depth = DEPTH.matcher(text);
+        Matcher depth = DEPTH.matcher(now);
         if (!depth.find()) {
             return shown;
         }
+        long nowMs = Duration.ofNanos(nowNs).toMillis();
         // Half a window is three segments at least, and leaves players time to hear of it.
-        if (!isStill && nowNs - movedNs >= Duration.parse(depth.group()).toNanos() / 2) {
+        long halfMs = Duration.parse(depth.group()).toMillis() / 2;
+        if (!now.equals(text)) {
+            onChange(now, nowMs, halfMs);
+        }
+        if (!isStill && nowMs - movedMs >= halfMs) {
             isStill = true;
+            zeroMs = movedMs - endMs(text);
             sent = null;
         }
         if (sent == null) {
-            sent = isStill || mayListHole ? withEnds(shown.document(), depth) : shown.document();
+            Document document = isStill || mayListHole ? withEnds(shown.document(), depth) : shown.document();
+            sent = new Shown(document, shown.edition());
         }
-        return new Shown(sent, shown.edition());
+        return sent;
+    }
+
+    private void onChange(String now, long nowMs, long halfMs) {
+        if (!isStill) {
+            movedMs = nowMs;
+        } else if (endMs(now) != endMs(text)) { // A publisher that has taken over may write the same segments anew.
+            resumedMs = nowMs - movedMs >= halfMs ? nowMs : resumedMs;
+            movedMs = nowMs;
+            isStill = nowMs - zeroMs - endMs(now) >= halfMs && nowMs - resumedMs < halfMs;
+        }
+        text = now;
+        sent = isStill ? sent : null;
     }
 
     private Document withEnds(Document published, Matcher depth) {

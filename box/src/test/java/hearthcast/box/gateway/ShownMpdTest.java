@@ -167,7 +167,8 @@ class ShownMpdTest {
     void anEndedChannelThatCountedFrom1970StartsAtItsMediaOnceItsViewersHaveSeenTheEnd() {
         List<Contents> both = runningAndEndedFrom1970();
         assertThat(textAt(100, both.getFirst())).contains("Offset=\"0\"");
-        assertThat(textAt(102, both.getLast())).contains("Offset=\"0\"", "PT1800000010S");
+        assertThat(textAt(102, both.getLast())).contains("Offset=\"0\"");
+        assertThat(textAt(105, both.getLast())).contains("Offset=\"0\"", "PT1800000010S");
 
         assertThat(textAt(120, both.getLast()))
                 .contains("Offset=\"1800000000\"", "\"PT10S\"", "r=\"4\" t=\"1800000000\"");
@@ -183,25 +184,63 @@ class ShownMpdTest {
         assertThat(textAt(105, both.getLast())).contains("Offset=\"1800000000\"");
     }
 
+    /** The second time, the publisher fails again before it has caught up. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void segmentsFromBeforeAnOutageDoNotEndIt(int awayAgainS) {
+        window = " timeShiftBufferDepth=\"PT20S\"";
+        Contents last = contents(0, 0, new Period(0, "a", 0, 38));
+        textAt(38, last);
+        String still = textAt(80, last);
+
+        assertThat(textAt(94, contents(0, 0, new Period(0, "a", 0, 40)))).isEqualTo(still);
+        assertThat(textAt(95 + awayAgainS, contents(0, 0, new Period(0, "a", 0, 42))))
+                .isEqualTo(still);
+        Contents caughtUp = contents(0, 0, new Period(0, "a", 0, 96 + awayAgainS));
+        assertThat(textAt(96 + awayAgainS, caughtUp))
+                .isEqualTo(caughtUp.document(PATH).text());
+    }
+
     @Test
-    @ExpectedToFail(value = "the period goes on, and its end is taken back", withExceptions = AssertionError.class)
-    void aHoleThatAnOutageLeavesLiesBetweenPeriods() {
+    void aChannelThatStaysBehindAfterAnOutageIsSentAsPublishedOnceItHasRunForHalfAWindow() {
         window = " timeShiftBufferDepth=\"PT20S\"";
         Contents last = contents(0, 0, new Period(0, "a", 0, 38));
         textAt(38, last);
         textAt(80, last);
 
-        assertThat(new LiveMpd(textAt(96, contents(0, 0, new Period(0, "a", 76, 96, -76)))).periods())
-                .hasSize(2);
+        for (int untilS = 40; untilS < 80; untilS += 2) {
+            assertThat(textAt(untilS + 54, contents(0, 0, new Period(0, "a", 0, untilS))))
+                    .contains(untilS < 50 ? "PT86400S" : "PT20S");
+        }
     }
 
     @Test
-    @ExpectedToFail(value = "it turns static, which Shaka Player miscounts", withExceptions = AssertionError.class)
     void anEndThatBringsNoSegmentLeavesTheMpdDynamicForThoseWhoWatch() {
         List<Contents> both = runningAndEndedFrom1970();
         textAt(100, both.getFirst());
 
         assertThat(textAt(102, both.getLast())).doesNotContain("static");
+    }
+
+    @Test
+    void thoseWhoWatchGetALengthBeyondTheEndForTwoUpdatesAndThenTheStaticMpd() {
+        List<Contents> both = runningAndEndedFrom1970();
+        textAt(100, both.getFirst());
+
+        assertThat(textAt(102, both.getLast()))
+                .contains("\"dynamic\"", "1970-01-01", "minimumUpdatePeriod=\"PT0.5S\"", "Duration=\"PT1800000020S\"")
+                .isEqualTo(textAt(104, both.getLast()));
+        assertThat(textAt(105, both.getLast()))
+                .isEqualTo(textAt(119, both.getLast()))
+                .isEqualTo(both.getLast().document(PATH).text());
+    }
+
+    @Test
+    void anEndThatNobodyWatchedIsStaticAtOnce() {
+        List<Contents> both = runningAndEndedFrom1970();
+        textAt(100, both.getFirst());
+
+        assertThat(textAt(115, both.getLast())).contains("static");
     }
 
     private List<Contents> runningAndEndedFrom1970() {
@@ -210,7 +249,7 @@ class ShownMpdTest {
                 <SegmentTemplate media="$Time$.m4s" presentationTimeOffset="0" timescale="1"><SegmentTimeline>
                 <S d="2" r="4" t="1800000000"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet></Period></MPD>""";
         return Stream.of(
-                        "availabilityStartTime=\"1970-01-01T00:00:00Z\"",
+                        "availabilityStartTime=\"1970-01-01T00:00:00Z\" minimumUpdatePeriod=\"PT0.5S\"",
                         "mediaPresentationDuration=\"PT1800000010S\" type=\"static\"")
                 .map(kind -> new Contents(
                         SegmentKey.of(0, 0, indexes++),
