@@ -14,17 +14,21 @@ import org.jspecify.annotations.Nullable;
  * window is deep, and from then on the period before the hole has an end.
  *
  * <p>A publisher that returns first sends what it had taken before the outage, which lies before the window too. So players
- * keep the MPD that they have until the channel has caught up, or has run for half a window without doing so. Shaka Player
+ * keep the MPD that they have until the channel has caught up, or has run for a while without doing so. Shaka Player
  * may freeze if that MPD gains segments.
  */
 final class Standstill {
     private static final Pattern DEPTH = Pattern.compile("(?<= timeShiftBufferDepth=\")PT[0-9.]+S");
     private static final String DEEP = "PT86400S";
+    private static final long LONGEST_CATCH_UP_MS = 30_000;
 
     private String text = "";
     private long movedMs;
     private boolean isStill;
     private boolean mayListHole;
+
+    /** Whether it has moved since it stood still, but not far enough to be shown. */
+    private boolean isLate;
 
     /** When the timeline started, to judge by the last segment before the standstill. */
     private long zeroMs;
@@ -56,7 +60,7 @@ final class Standstill {
             Document document = isStill || mayListHole ? withEnds(shown.document(), depth) : shown.document();
             sent = new Shown(document, shown.edition());
         }
-        return sent;
+        return isLate ? sent : new Shown(sent.document(), shown.edition());
     }
 
     private void onChange(String now, long nowMs, long halfMs) {
@@ -65,10 +69,11 @@ final class Standstill {
         } else if (endMs(now) != endMs(text)) { // A publisher that has taken over may write the same segments anew.
             resumedMs = nowMs - movedMs >= halfMs ? nowMs : resumedMs;
             movedMs = nowMs;
-            isStill = nowMs - zeroMs - endMs(now) >= halfMs && nowMs - resumedMs < halfMs;
+            isLate = nowMs - zeroMs - endMs(now) >= halfMs && nowMs - resumedMs < Math.min(halfMs, LONGEST_CATCH_UP_MS);
+            isStill = isLate;
         }
         text = now;
-        sent = isStill ? sent : null;
+        sent = isLate ? sent : null;
     }
 
     private Document withEnds(Document published, Matcher depth) {

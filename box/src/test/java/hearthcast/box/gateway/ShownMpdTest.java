@@ -215,6 +215,30 @@ class ShownMpdTest {
     }
 
     @Test
+    void aChannelThatStaysBehindIsHeldBackForHalfAMinuteAtMost() {
+        window = " timeShiftBufferDepth=\"PT600S\"";
+        Contents last = contents(0, 0, new Period(0, "a", 0, 38));
+        textAt(38, last);
+        textAt(200, last);
+        textAt(400, last);
+
+        assertThat(textAt(440, contents(0, 0, new Period(0, "a", 0, 40)))).contains("PT86400S");
+        assertThat(textAt(470, contents(0, 0, new Period(0, "a", 0, 70)))).contains("PT600S");
+    }
+
+    @Test
+    void aTakeoverThatBringsNoSegmentLeadsPlayersToItsEdition() {
+        window = " timeShiftBufferDepth=\"PT20S\"";
+        Contents last = contents(0, 0, new Period(0, "a", 0, 38));
+        textAt(38, last);
+        textAt(80, last);
+
+        Shown shown = numbering.show(contents(1, 0, new Period(0, "a", 0, 38)), PATH);
+        assertThat(shown.edition()).isEqualTo(1);
+        assertThat(shown.document().text()).contains("PT86400S");
+    }
+
+    @Test
     void anEndThatBringsNoSegmentLeavesTheMpdDynamicForThoseWhoWatch() {
         List<Contents> both = runningAndEndedFrom1970();
         textAt(100, both.getFirst());
