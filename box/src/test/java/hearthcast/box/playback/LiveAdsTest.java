@@ -133,7 +133,6 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "the old run is dropped at once", withExceptions = AssertionError.class)
     void anUndatedPlaylistKeepsASegmentInCommonThroughAnOutage() throws Exception {
         cdn.script = ask -> plain(ask, 0);
         start("/v.m3u8");
@@ -143,6 +142,41 @@ class LiveAdsTest extends CdnStage {
         run(3);
 
         assertThat(playlist("v.m3u8")).containsAnyOf(newest, "PROGRAM-DATE-TIME");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 45, 200})
+    void picturesAndSoundKeepTheirNumbersThroughAnOutageAndThenSlideAgain(int outageS) throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" ->
+                ok("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,URI=\"a.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=9000\nv.m3u8\n");
+            case "a.m3u8", "v.m3u8" -> ok(window(0, WINDOW, "", n -> ask.name().charAt(0) + "-" + n + ".ts"));
+            default -> segment(ask);
+        };
+        start("/top.m3u8");
+        run(4);
+        nowMs += 1000L * outageS;
+        Map<String, String> named = new HashMap<>();
+        for (int second = 1; second <= 40; second++) {
+            run(1);
+            for (String rung : List.of("a", "v")) {
+                String text = playlist(rung + ".m3u8");
+                long number = Long.parseLong(text.replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
+                for (String uri :
+                        text.lines().filter(line -> !line.startsWith("#")).toList()) {
+                    assertThat(named.computeIfAbsent(rung + number++, _ -> uri)).isEqualTo(uri);
+                }
+                if (second < 28) {
+                    assertThat(text).containsSubsequence(rung + "-502.ts", "#EXT-X-DISCONTINUITY\n");
+                    assertThat(index().files()).containsKey(rung + "-502.ts");
+                }
+            }
+        }
+
+        for (String rung : List.of("a.m3u8", "v.m3u8")) {
+            assertThat(playlist(rung).split("#EXTINF")).hasSize(1 + WINDOW);
+            assertThat(playlist(rung)).contains("DISCONTINUITY-SEQUENCE:1\n");
+        }
     }
 
     @Test
@@ -220,9 +254,9 @@ class LiveAdsTest extends CdnStage {
             default -> ask.name().endsWith(".key") ? ok(media("fifteen bytes..")) : segment(ask);
         };
         start("/v.m3u8");
-        run(20);
+        run(40);
 
-        assertThat(playlist("v.m3u8")).contains("DISCONTINUITY-SEQUENCE:1\n", key(0) + MAP + key(505));
+        assertThat(playlist("v.m3u8")).contains("DISCONTINUITY-SEQUENCE:1\n", key(0) + MAP + key(515));
     }
 
     @Test

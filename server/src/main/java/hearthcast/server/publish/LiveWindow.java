@@ -45,6 +45,15 @@ final class LiveWindow {
     /** Numbers that are further apart than most windows are long do not meet. */
     private static final int MOST_FILLED = 32;
 
+    /** Time for every home to find the channel again after an outage, and for its players to reload. */
+    private static final int HELD_S = 30;
+
+    /** And at least so many segments. */
+    private static final int LEAST_HELD = 3;
+
+    /** Outages that follow each other lengthen the window by no more segments than this. */
+    private static final int MOST_HELD = 128;
+
     /** A line with its final URI, and the bytes behind that. */
     record Listed(PlaylistLine line, @Nullable Placed placed) {
         static Listed of(Item item, @Nullable Placed placed) {
@@ -117,6 +126,9 @@ final class LiveWindow {
     /** The encoder's number of the first segment that players get of this run. */
     private long runStart = Long.MAX_VALUE;
 
+    /** Nothing slides out before the encoder's segment of this number is taken. */
+    private long heldUntil = Long.MIN_VALUE;
+
     LiveWindow(LiveTitle title) {
         this.title = title;
         this.tags = new LiveTags(title);
@@ -174,6 +186,7 @@ final class LiveWindow {
             long owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
+        int runLength = run.size();
         if (restarted) {
             older.addAll(run);
             length = older.size();
@@ -200,7 +213,17 @@ final class LiveWindow {
         // As many stay as the encoder still lists before this run, or as fill the window that players had.
         long wanted = Math.max(runStart - first, (long) length - reading.entries.size());
         int room = keepsAll ? older.size() : Math.clamp(wanted, 0, older.size());
-        carried = first > runStart || reading.jumps ? List.of() : without(older, older.size() - room);
+        if (restarted) {
+            long segments = Math.max(LEAST_HELD, HELD_S / Math.max(1, targetDurationS));
+            heldUntil = !reading.jumps && crowdsOut(reading.entries, runLength) ? until + segments : Long.MIN_VALUE;
+        }
+        if (until <= heldUntil) {
+            long head = reading.entries.getFirst().sequence;
+            run.stream().filter(entry -> entry.sequence < head).forEach(older::add);
+            carried = without(older, Math.max(0, older.size() - Math.max(room, MOST_HELD)));
+        } else {
+            carried = first > runStart || reading.jumps ? List.of() : without(older, older.size() - room);
+        }
         length = reading.jumps ? 0 : length;
         run = reading.entries;
         spliced |= reading.seam == Seam.MARKED;
@@ -210,6 +233,17 @@ final class LiveWindow {
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
         bound();
         return reading.seam;
+    }
+
+    /**
+     * Whether a new run would push the last one out before players have reloaded, as after an outage through which the encoder
+     * ran. hls.js places a playlist of sound by its dates, or by a segment that it had before. With neither it stops for good.
+     */
+    private static boolean crowdsOut(List<Entry> next, int lastLength) {
+        return next.size() > Math.max(1, lastLength - LEAST_HELD)
+                && next.stream()
+                        .flatMap(entry -> entry.lines.stream())
+                        .noneMatch(line -> line.tag().equals("EXT-X-PROGRAM-DATE-TIME"));
     }
 
     /**
