@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Left.** Only the last edition's shifts are stored. By reading, the earlier ones are lost if another player at the box has tuned in to the next programme and the box then restarts, or opens eight other titles.
+**Later.** Only the last edition's shifts were stored. The earlier ones were lost if another player at the box had tuned in to the next programme and the box then restarted, or opened eight other titles.
+Now they are stored too, and both cases read that store. `ChannelPlayerTest.itKeepsThemThroughARestartAfterAnotherHasTunedIn` was seen to fail first.
+The file `numbering` gains a field, which earlier versions ignore. `NumberingFileTest` reads a file without it.

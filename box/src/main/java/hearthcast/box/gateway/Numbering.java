@@ -41,18 +41,20 @@ final class Numbering {
      *
      * @param edition that of the playlists
      * @param mpdEditions that of each MPD
+     * @param earlier for players that stay with the end of an edition before it
      */
     record Shifts(
             int edition,
             Map<String, View> views,
             long moreDiscontinuities,
             Map<String, Layout> layouts,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> mpdEditions) {
-        static final Shifts NONE = new Shifts(-1, Map.of(), 0, Map.of(), Map.of());
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> mpdEditions,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Numbers> earlier) {
+        static final Shifts NONE = new Shifts(-1, Map.of(), 0, Map.of(), Map.of(), Map.of());
     }
 
     /** How players have one edition's playlists. */
-    private record Numbers(Map<String, View> views, long moreDiscontinuities) {
+    record Numbers(Map<String, View> views, long moreDiscontinuities) {
         Document apply(Contents contents, String path) {
             Document published = Objects.requireNonNull(contents.document(path));
             View view = views.getOrDefault(path, View.AS_PUBLISHED);
@@ -66,7 +68,7 @@ final class Numbering {
     private final IntPredicate isListed;
     private final Consumer<Shifts> keeper;
     private final Map<String, Document> documents = new HashMap<>();
-    private final Map<Integer, Numbers> earlier = new HashMap<>();
+    private final Map<Integer, Numbers> earlier;
     private int edition;
     private final Map<String, ShownMpd> mpds = new HashMap<>();
     private final Map<String, Layout> layouts;
@@ -85,6 +87,7 @@ final class Numbering {
         this.keeper = keeper;
         edition = kept.edition;
         views = kept.views;
+        earlier = new HashMap<>(kept.earlier);
         layouts = new HashMap<>(kept.layouts);
         mpdEditions = new HashMap<>(kept.mpdEditions);
         moreDiscontinuities = kept.moreDiscontinuities;
@@ -194,7 +197,12 @@ final class Numbering {
 
     private void keep() {
         keeper.accept(new Shifts(
-                edition, Map.copyOf(views), moreDiscontinuities, Map.copyOf(layouts), Map.copyOf(mpdEditions)));
+                edition,
+                Map.copyOf(views),
+                moreDiscontinuities,
+                Map.copyOf(layouts),
+                Map.copyOf(mpdEditions),
+                Map.copyOf(earlier)));
     }
 
     private boolean isOvertaken(Contents contents, Contents last) {

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.LiveChannel;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -96,6 +98,25 @@ class ChannelPlayerTest extends ChannelStage {
         if (anotherTunesIn) {
             assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
         }
+
+        assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n", "ENDLIST");
+        assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
+    }
+
+    @Test
+    void itKeepsThemThroughARestartAfterAnotherHasTunedIn(@TempDir Path data) throws Exception {
+        cluster.restartGateway(data);
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("c");
+        assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
+
+        cluster.restartGateway(data);
 
         assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n", "ENDLIST");
         assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
