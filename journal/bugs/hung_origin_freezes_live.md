@@ -15,4 +15,11 @@ The publisher's progress lines were even, so the rest seems to lie between the o
 
 **Cost.** While one origin refuses everything and the other takes over 2 s for a write, an upload is begun again up to every 5 s, where it was every minute.
 
-**Left,** by reading and not run: a call still waits 25 s if the disk first hangs within those 5 s, in a trim's listing or while a restarted origin confirms a term. So do a standby's questions to all origins.
+**Later.** A call also waited 25 s if the disk first hung in a trim's listing, or in the listing with which a restarted origin confirms a term. Both now count as a write while they last.
+`aTrimDoesNotWaitForADiskThatHangsInAListing` and `anUploadLeavesADiskThatHangsWhileTheTermIsConfirmed` were seen to fail first.
+Writing a term's file is watched too. That has no test, since a named pipe cannot hang it.
+
+**Left.** Two calls still wait 25 s, and their tests are expected to fail. No fix was tried.
+
+- An upload, if the disk first hangs within those 5 s: `anUploadReturnsToAnOriginThatFailedJustBeforeTheOtherHung`. The same rule lets a slow write finish while the other origin refuses everything. If it lapsed during a call, a write of over 5 s would be broken off every time.
+- A standby's questions to all origins: `aStandbysClaimDoesNotWaitForADiskThatHangs`. A claim needs every origin's word, so giving up sooner would cost a new edition whenever a disk is only slow.

@@ -1,8 +1,6 @@
 package hearthcast.server.origin;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +22,11 @@ final class DiskWatch {
     /** Writes or deletes one file, or a few. */
     interface Writing {
         void run() throws IOException;
+    }
+
+    /** Reads a small file, or lists a folder. */
+    interface Reading<T> {
+        T run() throws IOException;
     }
 
     private record Ended(long atNs, long tookNs) {}
@@ -61,11 +64,11 @@ final class DiskWatch {
         }
     }
 
-    /** Reads a small file that writes wait for, which counts as a write for as long as it lasts. Empty if there is none. */
-    byte[] readForWrite(Path file) throws IOException {
+    /** A read that writes wait for counts as a write for as long as it lasts. */
+    <T> T readForWrite(Reading<T> reading) throws IOException {
         boolean isOwn = writingSinceNs.putIfAbsent(Thread.currentThread(), clockNs.getAsLong()) == null;
         try {
-            return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+            return reading.run();
         } finally {
             if (isOwn) {
                 writingSinceNs.remove(Thread.currentThread());

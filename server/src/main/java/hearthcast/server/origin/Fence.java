@@ -8,6 +8,8 @@ import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +65,7 @@ final class Fence {
         if (publishersTerm < term(title)) {
             throw overtaken(title);
         }
-        boolean isHeld = !store.newest(title).isEmpty()
+        boolean isHeld = !store.disk().readForWrite(() -> store.newest(title)).isEmpty()
                 || others.stream().anyMatch(word -> !word.newest().isEmpty());
         return others.stream().anyMatch(Word::vouches) || (others.size() == otherOrigins && isHeld);
     }
@@ -124,16 +126,16 @@ final class Fence {
     private synchronized boolean raise(int title, int term) throws IOException {
         boolean isLater = term > term(title);
         if (isLater) {
-            DurableFiles.write(
-                    store.termFile(title),
-                    ByteBuffer.allocate(Integer.BYTES).putInt(term).array());
+            byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(term).array();
+            store.disk().write(() -> DurableFiles.write(store.termFile(title), bytes));
         }
         return isLater;
     }
 
     /** A file that is cut short counts as lost, like the rest of a disk. */
     private int term(int title) throws IOException {
-        byte[] stored = store.disk().readForWrite(store.termFile(title));
+        Path file = store.termFile(title);
+        byte[] stored = store.disk().readForWrite(() -> Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
         return stored.length == Integer.BYTES ? ByteBuffer.wrap(stored).getInt() : 0;
     }
 

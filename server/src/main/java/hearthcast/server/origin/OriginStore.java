@@ -386,7 +386,7 @@ final class OriginStore implements AutoCloseable {
     void trim(int title, int track, int beforeSequence) throws IOException {
         long floor = SegmentKey.of(title, track, beforeSequence);
         floors.merge(SegmentKey.rendition(floor), beforeSequence, Math::max);
-        for (int sequence : files.sequences(title, track)) {
+        for (int sequence : disk.readForWrite(() -> files.sequences(title, track))) {
             if (sequence < beforeSequence) {
                 disk.write(() -> files.delete(SegmentKey.of(title, track, sequence)));
             }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
 
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.Closeable;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin that answers its probes while its disk hangs. A named pipe hangs whoever opens it. */
 @EnabledOnOs(OS.LINUX)
@@ -83,6 +85,89 @@ class HungOriginTest {
                 assertTimeout(BEFORE_THE_CALL_ENDS, () -> publisher.put(List.of(cluster.sign(key))));
 
                 assertThat(cluster.file(1, key)).isRegularFile();
+            }
+        }
+    }
+
+    @Test
+    void aTrimDoesNotWaitForADiskThatHangsInAListing(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            int id = cluster.control.begin("tv", "", false);
+            Path track = cluster.file(0, SegmentKey.of(id, 0, 0)).getParent();
+
+            try (OriginClient publisher = OriginClient.open(cluster.dir);
+                    var _ = hang(track)) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> publisher.trim(id, 0, 1));
+            }
+        }
+    }
+
+    @Test
+    void anUploadLeavesADiskThatHangsWhileTheTermIsConfirmed(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            int id = cluster.control.begin("tv", "", false);
+            long key = SegmentKey.of(id, TrackLayout.FIRST_MEDIA_TRACK, 0);
+            try (OriginClient publisher = OriginClient.open(cluster.dir)) {
+                publisher.put(List.of(cluster.sign(SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0))));
+            }
+            cluster.stop(0);
+            cluster.start(0);
+            cluster.awaitHealthy(0);
+            Path otherTrack = cluster.file(0, SegmentKey.of(id, TrackLayout.FIRST_MEDIA_TRACK + 1, 0))
+                    .getParent();
+
+            try (OriginClient publisher = OriginClient.open(cluster.dir);
+                    var _ = hang(otherTrack)) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> publisher.putInTerm(List.of(cluster.sign(key)), 0));
+
+                assertThat(cluster.file(1, key)).isRegularFile();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a call is not taken back to an origin that had just failed",
+            withExceptions = AssertionError.class)
+    void anUploadReturnsToAnOriginThatFailedJustBeforeTheOtherHung(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ExecutorService caller = Executors.newSingleThreadExecutor()) {
+            long key = SegmentKey.of(cluster.control.begin("tv", "", false), 0, 0);
+            Path obstacle = cluster.file(0, key).getParent();
+            Files.createDirectories(obstacle.getParent());
+            Files.createFile(obstacle);
+
+            try (OriginClient publisher = OriginClient.open(cluster.dir);
+                    var _ = hang(cluster.file(1, key))) {
+                publisher.newest(SegmentKey.title(key)); // Only a client that has had an answer persists.
+                var _ = caller.submit(() -> {
+                    while (cluster.status(1).problems().stream().noneMatch(text -> text.contains("a write has not"))) {
+                        Thread.sleep(100);
+                    }
+                    return Files.deleteIfExists(obstacle);
+                });
+                OriginClient.Attempt<Long> upload = () -> {
+                    publisher.put(List.of(cluster.sign(key)));
+                    return key;
+                };
+                try {
+                    assertTimeout(BEFORE_THE_CALL_ENDS, () -> publisher.persist(upload, _ -> {}));
+                } finally {
+                    caller.shutdownNow();
+                }
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a question to all origins waits for each", withExceptions = AssertionError.class)
+    void aStandbysClaimDoesNotWaitForADiskThatHangs(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            int id = cluster.control.begin("tv", "", false);
+
+            try (OriginClient standby = OriginClient.open(cluster.dir);
+                    var _ = hang(cluster.data(0, "segments/terms/" + id))) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> standby.claim(id));
             }
         }
     }
