@@ -81,8 +81,8 @@ final class Recall implements AutoCloseable {
 
     /**
      * Resumes from the newest directory that the servers have, or from its own if they have no newer. A few may be the
-     * stale ones, so it waits for most, leaving out those that say they have none. The rest keep theirs until
-     * {@link #afterSetback} has taken it in.
+     * stale ones, so it waits for most, leaving out those that have none, or only a copy of another's. The rest keep
+     * theirs until {@link #afterSetback} has taken it in.
      */
     void afterLoss(ControlState.Image left) throws IOException, InterruptedException {
         ControlState.View ours = left.view();
@@ -96,6 +96,7 @@ final class Recall implements AutoCloseable {
                 .toList());
         int holders = count(survey.answers().entrySet().stream()
                 .filter(answer -> answer.getValue().sum(Rollout.VERSION) > 0)
+                .filter(answer -> answer.getValue().sum(DirectorySync.SECOND_HAND) == 0)
                 .map(Map.Entry::getKey)
                 .toList());
         int away = asked - answered;

@@ -56,6 +56,9 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     /** A gauge, from which control learns of versions that only homes remember. */
     public static final String VERSION_AT_HOMES = "directory_version_at_homes";
 
+    /** A gauge: the server started without a directory and has not heard control, so it knows only what others do. */
+    public static final String SECOND_HAND = "directory_second_hand";
+
     private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
     private static final String UNHEARD =
             "control was restored, and has yet to take in the changes that this server knows";
@@ -69,6 +72,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
     private final ClusterSpec configured;
     private final Server me;
     private final Witnesses witnesses;
+    private final boolean startedEmpty;
     private volatile boolean heardControl;
     private final AtomicInteger fewestGroupsAtControl = new AtomicInteger(Integer.MAX_VALUE);
     private final Set<Server> heardPeers = ConcurrentHashMap.newKeySet();
@@ -93,6 +97,7 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
         this.supply = new DirectorySupply(trust, () -> true, this::uncheckedMs);
         this.homes = homes;
         this.witnesses = new Witnesses(client, threads);
+        this.startedEmpty = current() == null;
     }
 
     /**
@@ -271,6 +276,11 @@ public final class DirectorySync extends CachedDirectory implements Supplier<Key
                         NEEDS_RESTART,
                         "1 if its addresses, ports or shards are not as listed.",
                         () -> needsRestart() ? 1 : 0);
+        admin.metrics()
+                .gauge(
+                        SECOND_HAND,
+                        "1 if it started without a directory, until it hears control.",
+                        () -> startedEmpty && !heardControl ? 1 : 0);
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
         supply.serveServers(admin);

@@ -36,6 +36,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -243,6 +244,43 @@ class RecallTest {
             assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
         }
         running.add(cluster.follow(dir.spec().ledgers().getFirst()));
+        origin.awaitListed();
+
+        assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(1_000);
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000);
+    }
+
+    @Test
+    void emptiedServersThatCopyOneOldDiskDoNotOutnumberAServerThatIsAway() throws Exception {
+        ControlBackup.save(control, backup);
+        Listing old = control.listing();
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        Server stale = dir.spec().regions().getFirst().schedulers().getFirst();
+        Server away = dir.spec().ledgers().getFirst();
+        TestCaches.plant(old, dir, dir.dataDir(stale), true);
+        running.add(cluster.follow(stale));
+        List<DirectorySync> copiers = new ArrayList<>();
+        for (Server server : dir.spec().servers()) {
+            if (!List.of(Role.CONTROL, Role.ORIGIN).contains(server.role())
+                    && !List.of(stale, away).contains(server)) {
+                copiers.add(beginEmpty(server));
+            }
+        }
+        DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
+        for (DirectorySync copier : copiers) {
+            copier.awaitListed();
+        }
+
+        cluster.restoreControl(backup);
+        try (ControlClient impatient = new ControlClient(dir, Duration.ofSeconds(10))) {
+            assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+        }
+        running.add(cluster.follow(away));
         origin.awaitListed();
 
         assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(1_000);
