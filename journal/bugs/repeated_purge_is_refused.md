@@ -7,7 +7,7 @@
 **Cause.** Control keeps a purged title's id and not its name, so it cannot tell a repeat from a mistyped name, which must fail.
 
 **Fix.** A purge that is stored but ends with 1 leaves a note in the cluster folder, `purge-HASH.unfinished`, which holds the name. With that note, the repeat takes "no such title" for its own work,
-and again waits for every server. The note goes when it passes. A purge that passes at once writes nothing.
+and again waits for every server. The note goes when it passes. It is [now written earlier](interrupted_purge_cannot_be_repeated.md).
 
 **Not chosen.** Names in control's snapshot or pages would work from any folder, but change a format that replicas of two releases share during an upgrade.
 Passing for any unknown name would tell an operator that a mistyped title had been taken down.

@@ -1,5 +1,6 @@
 package hearthcast.lab.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.ClusterDir;
@@ -8,6 +9,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.daemon.admin.AdminServer;
@@ -165,6 +167,19 @@ class InForceTest {
 
         assertThat(run("purge --title twice").status()).isZero();
         assertThat(run("purge --title twice").status()).isEqualTo(2);
+    }
+
+    @Test
+    void aPurgeThatIsKilledWhileItWaitsCanBeRepeated() throws Exception {
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "killed"));
+        Path note = dir.path().resolve("purge-" + Sha256.hex("killed".getBytes(UTF_8)) + ".unfinished");
+        CompletableFuture<Program> waiting = CompletableFuture.supplyAsync(() -> run("purge --title killed"));
+        TestCluster.eventually("its note", () -> Files.exists(note));
+
+        // One that still waits has left just what one that is killed has.
+        assertThat(waiting).isNotDone();
+        assertThat(run("purge --title killed").status()).isOne();
+        assertThat(waiting.get().status()).isOne();
     }
 
     @Test

@@ -147,17 +147,16 @@ public final class CatalogCommands {
             // Control forgets a purged name, so only this note tells a repeat from a mistyped name.
             Path note = cluster.path().resolve("purge-" + Sha256.hex(title.getBytes(UTF_8)) + ".unfinished");
             long version = Files.exists(note) ? control.purgeAgain(title) : control.purge(title);
-            int status = INCOMPLETE;
-            try {
-                control.awaitPlayers(version);
-                status = spread(
-                        control,
-                        version,
-                        "Purged " + title + ". Origins and boxes that are offline delete it when they return.");
-                return status;
-            } finally {
-                update(note, status);
+            update(note, INCOMPLETE);
+            control.awaitPlayers(version);
+            int status = spread(
+                    control,
+                    version,
+                    "Purged " + title + ". Origins and boxes that are offline delete it when they return.");
+            if (status == DONE) {
+                update(note, DONE);
             }
+            return status;
         }
 
         private void update(Path note, int status) {
