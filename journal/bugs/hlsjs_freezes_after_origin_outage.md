@@ -10,7 +10,7 @@ For sound, `onAudioTrackLoaded` adds the pictures' start to that once more, unle
 **Fix.** If an undated run begins with so many segments that fewer than three of the last run's would stay, nothing slides out for 30 s, or three segments if they take longer (`LiveWindow`). Then the window is the encoder's again.
 No segment gets another number than before, so the [fallback's numbers](fallback_has_other_numbers.md) stand as they did. Dated playlists, and an encoder that restarts from one segment, are published as before.
 
-**On the real programs,** in one run, eight players of hls.js and four of ffmpeg played before that outage, 20 and 42 s after it, and after the encoders' restart. The channels had segments of 1, 2 and 4 s, in MPEG-TS and fMP4, and one had dates.
+**On the real programs,** in one run with the origin killed and one with the publishers paused, eight players of hls.js and four of ffmpeg played before that outage, 20 and 42 s after it, and after the encoders' restart. The channels had segments of 1, 2 and 4 s, in MPEG-TS and fMP4, and one had dates.
 Four of the eight were allowed more retries than hls.js's default. No fallback was set, and Shaka Player was not tried.
 
 **Tests.** `LiveAdsTest.anUndatedPlaylistKeepsASegmentInCommonThroughAnOutage` and `picturesAndSoundKeepTheirNumbersThroughAnOutageAndThenSlideAgain`, seen to fail first.

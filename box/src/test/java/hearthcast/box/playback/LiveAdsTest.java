@@ -155,7 +155,7 @@ class LiveAdsTest extends CdnStage {
         };
         start("/top.m3u8");
         run(4);
-        nowMs += 1000L * outageS;
+        nowMs = START_MS + 1000L * (4 + outageS);
         Map<String, String> named = new HashMap<>();
         for (int second = 1; second <= 40; second++) {
             run(1);
@@ -174,7 +174,7 @@ class LiveAdsTest extends CdnStage {
         }
 
         for (String rung : List.of("a.m3u8", "v.m3u8")) {
-            assertThat(playlist(rung).split("#EXTINF")).hasSize(1 + WINDOW);
+            assertThat(playlist(rung).lines()).filteredOn("#EXTINF:2,"::equals).hasSize(WINDOW);
             assertThat(playlist(rung)).contains("DISCONTINUITY-SEQUENCE:1\n");
         }
     }
