@@ -155,3 +155,13 @@ Three later changes were read by a model that wrote none of them.
 | `SourceBytesTest.aPackageThatIsEncryptedAnewBeforeAnySize...`, never released | As strict | It moved to `KeyChangesTest` with three more rows. It required a refusal, and now requires the new key's playlist with the new bytes. Either rules out the old playlist. |
 | `LiveChangesTest.aTopPlaylistThatBecomesAMediaPlaylist...` | Unchanged | Its fix was undone, so it is expected to fail. |
 | `DrainedShardsTest` | As strict | Set-up only. |
+
+The changes from 46c8aef0 to 3f83e226 were read by a model tester of the operator's tools, which wrote none of them. Those that only lost their mark, or gained rows or assertions, are left out.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `KeyChangesTest.aPackageThatIsEncryptedAnewBeforeAnySize...`, never released | **As strict on bytes, weaker on availability** | It is now `aKeyThatChangesOnceJustAsThePackageIsFirstReadRefusesItOnce`. The first `publish` must be refused, and the old assertions are made of a repeat. That source looks just like one whose playlist is replaced before its segments, [which gave wrong bytes](bugs/second_reading_publishes_slate.md). |
+| `RecallTest.aServerOrHomeThatWasAway...` | **Weaker in one respect** | It gives `control resume`, so it no longer shows that control resumes by itself with five empty servers and one away. [The fix](bugs/restored_control_undoes_cap.md) removes just that. Its assertions are unchanged. |
+| `RecallTest.aLoweredCapHoldsThroughARestoreWhileTheOnlyServer...` | As strict | The absent server returns before the old assertion, but control must first give no listing for 10 s. The origin's cap is not read during that wait. |
+| `SourceBytesTest.anErrorTextIsNoKey` | Stricter, with other input | It gained two texts. Its key now names the identity format, where it named none. |
+| `OriginUploadsTest`, `HttpSourceTest`, `KeyChangesTest.keyed` | As strict | Set-up only. |
