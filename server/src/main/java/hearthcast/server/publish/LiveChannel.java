@@ -12,6 +12,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,9 @@ public final class LiveChannel {
 
     /** How long origins that restart together get to find each other, before their doubt costs a new edition. */
     private static final long CONFIRMATION_MS = 2_000;
+
+    /** How long an end waits for control's word on whether its edition has been replaced. */
+    private static final long END_CHECK_MS = 1_000;
 
     private static final long WATCH_EVERY_MS = 100;
     private static final long WARN_EVERY_MS = 10_000;
@@ -168,15 +175,21 @@ public final class LiveChannel {
     /** Call now and then, from another thread than {@link #poll}, since the stream carries on while control is down. */
     public void check(Catalogue catalogue) throws IOException {
         try {
-            Title mine = title;
-            Title current = catalogue.current();
-            boolean isOther = mine != null && current != null && current.id() != mine.id();
-            listed = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)));
+            var _ = look(catalogue);
             refusal = null;
         } catch (BadInput e) {
             refusal = listed == null ? e : null;
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    private Listed look(Catalogue catalogue) throws IOException {
+        Title mine = title;
+        Title current = catalogue.current();
+        boolean isOther = mine != null && current != null && current.id() != mine.id();
+        Listed news = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)));
+        listed = news;
+        return news;
     }
 
     /**
@@ -216,7 +229,7 @@ public final class LiveChannel {
             return;
         }
         try {
-            state = stream.poll(destination, nowMs) ? state : State.ENDED;
+            state = stream.poll(destination, nowMs, this::mayEnd) ? state : State.ENDED;
             doubtedMs = Long.MAX_VALUE;
         } catch (TermUnknown e) {
             doubtedMs = Math.min(doubtedMs, nowMs);
@@ -226,6 +239,26 @@ public final class LiveChannel {
             successor = stream.moveTo(destination.beginTakeover(name));
             notices.accept(
                     name + " goes on in a new edition, since an origin has restarted and no other can vouch for it");
+        }
+    }
+
+    /**
+     * Gateways keep players at an edition's end, so one that has been replaced must not get one. The last check may be
+     * seconds old. The next poll acts on this one.
+     */
+    private boolean mayEnd() {
+        FutureTask<Boolean> asking = new FutureTask<>(() -> {
+            Listed news = look(() -> destination.currentNow(name));
+            return news.current == null || news.current.id() == idOf(news.asked);
+        });
+        env.background().execute(asking);
+        try {
+            return asking.get(END_CHECK_MS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            return true; // A channel ends without control.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 
@@ -448,7 +481,7 @@ public final class LiveChannel {
                 notices.accept(notice);
                 stream.writeInTerm(claim.term());
                 state = State.PUBLISHING;
-                stream.poll(destination, nowMs);
+                stream.poll(destination, nowMs, this::mayEnd);
             } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS) {
                 notices.accept(notice + " in a new edition, since an origin is out of reach or has restarted");
                 list(stream.moveTo(fresh.id), nowMs);

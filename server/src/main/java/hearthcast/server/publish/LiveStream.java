@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -245,12 +246,17 @@ public final class LiveStream {
 
     /** Publishes whatever is new, and tells whether the stream goes on. After a failure, the next call takes up where it left off. */
     public boolean poll(Destination destination, long nowMs) throws IOException {
+        return poll(destination, nowMs, () -> true);
+    }
+
+    /** @param mayEnd asked whenever the end is due */
+    boolean poll(Destination destination, long nowMs, BooleanSupplier mayEnd) throws IOException {
         flush(destination, nowMs);
         if (ended) {
             return false;
         }
         refresh(nowMs);
-        ended = isEnding(nowMs);
+        ended = isEnding(nowMs) && mayEnd.getAsBoolean();
         if (ended && source.hasUntaken()) {
             untold.add("The stream ends without its last segments, which could not be read");
         }
