@@ -74,6 +74,8 @@ final class Numbering {
     private Map<String, View> views;
     private long moreDiscontinuities;
     private @Nullable Contents shown;
+    private int endedUnseen = -1;
+    private int askedWithoutSince = -1;
     private long askedNs;
 
     /**
@@ -112,6 +114,23 @@ final class Numbering {
         }
     }
 
+    /** The edition that was shown last, if none of its players would be led past an end of it. Otherwise -1. */
+    synchronized int followedEdition() {
+        return askedWithoutSince < edition ? edition : -1;
+    }
+
+    /** Such a player always gets the newest edition, so it has to be numbered on. */
+    synchronized void onAskedWithoutSince(Contents contents, String path) {
+        if (Objects.requireNonNull(contents.document(path)).isMediaPlaylist()) {
+            askedWithoutSince = Math.max(askedWithoutSince, contents.edition());
+        }
+    }
+
+    /** The programme that was shown in this edition is over, so the next starts with its own numbers. */
+    synchronized void onEndedUnseen(int id) {
+        endedUnseen = id;
+    }
+
     /** Called for every request, answered or not, so that an outage is not taken for the players' leaving. */
     synchronized void onAsked(long nowNs) {
         if (nowNs - askedNs > FORGOTTEN_AFTER.toNanos()) {
@@ -140,7 +159,7 @@ final class Numbering {
         if (now.edition() != edition) {
             earlier.put(edition, new Numbers(views, moreDiscontinuities));
             earlier.keySet().removeIf(id -> id < 0 || !isListed.test(id));
-            if (last == null || last.index().hasEnded()) {
+            if (last == null || last.index().hasEnded() || last.edition() == endedUnseen) {
                 forget();
             } else {
                 join(lists(last), lists(now));

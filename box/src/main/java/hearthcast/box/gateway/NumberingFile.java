@@ -1,5 +1,7 @@
 package hearthcast.box.gateway;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.box.gateway.Numbering.Shifts;
 import hearthcast.common.io.Json;
 import hearthcast.daemon.DiskThreads;
@@ -17,20 +19,33 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /**
- * How the channels that were played last are numbered, for when their indexes have been dropped or the box has restarted.
- * It changes only with a channel's edition. No player waits for the disk. Thread-safe.
+ * How the channels that were played last are numbered, and which editions their players have left, for when their indexes
+ * have been dropped or the box has restarted. It changes only with a channel's edition. No player waits for the disk.
+ * Thread-safe.
  */
 final class NumberingFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NumberingFile.class);
     private static final int VERSION = 1;
     private static final int MOST_CHANNELS = 32;
+    private static final int MOST_AUDIENCES = 32;
 
     record Channel(String name, Shifts shifts) {}
 
-    record Stored(int version, List<Channel> channels) {}
+    /** The players of a channel that tuned in during one edition. */
+    record Audience(String name, int since) {}
+
+    record Reached(Audience audience, int edition) {}
+
+    record Stored(
+            int version,
+            List<Channel> channels,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Reached> reached) {
+        static final Stored NONE = new Stored(VERSION, List.of(), List.of());
+    }
 
     private final @Nullable Path file;
     private final SequencedMap<String, Channel> channels = new LinkedHashMap<>();
+    private final SequencedMap<Audience, Reached> reached = new LinkedHashMap<>();
 
     /** One queued write covers any number of changes. */
     private final DiskThreads writer = new DiskThreads("numbering", 1, 1);
@@ -39,7 +54,9 @@ final class NumberingFile implements AutoCloseable {
     NumberingFile(@Nullable Path file) {
         this.file = file;
         if (file != null) {
-            read(file).forEach(channel -> channels.put(channel.name, channel));
+            Stored stored = read(file);
+            stored.channels.forEach(channel -> channels.put(channel.name, channel));
+            stored.reached.forEach(one -> reached.put(one.audience, one));
         }
     }
 
@@ -53,6 +70,27 @@ final class NumberingFile implements AutoCloseable {
         if (channels.size() > MOST_CHANNELS) {
             channels.pollFirstEntry();
         }
+        save();
+    }
+
+    /** Notes that these players have come as far as this edition, and returns the furthest that they have come. */
+    synchronized int advance(Audience audience, int id) {
+        Reached known = reached.get(audience);
+        int before = known == null ? audience.since : known.edition;
+        int furthest = Math.max(id, before);
+        if (furthest > audience.since) {
+            reached.putLast(audience, new Reached(audience, furthest));
+        }
+        if (reached.size() > MOST_AUDIENCES) {
+            reached.pollFirstEntry();
+        }
+        if (furthest > before) {
+            save();
+        }
+        return furthest;
+    }
+
+    private void save() {
         if (file != null) {
             writer.offer(() -> write(file));
         }
@@ -63,24 +101,24 @@ final class NumberingFile implements AutoCloseable {
         writer.close();
     }
 
-    private static List<Channel> read(Path file) {
+    private static Stored read(Path file) {
         try {
             byte[] content = MirroredFile.content(Files.readAllBytes(file));
             Stored stored = content == null ? null : Json.MAPPER.readValue(content, Stored.class);
             if (stored == null || stored.version != VERSION) {
                 throw new IOException("it is damaged, or of a later version");
             }
-            return stored.channels;
+            return stored;
         } catch (NoSuchFileException _) {
-            return List.of();
+            return Stored.NONE;
         } catch (IOException | JacksonException e) {
             LOG.warn("Cannot read {}, so live channels are numbered as published: {}", file, e.toString());
-            return List.of();
+            return Stored.NONE;
         }
     }
 
     private synchronized Stored stored() {
-        return new Stored(VERSION, List.copyOf(channels.values()));
+        return new Stored(VERSION, List.copyOf(channels.values()), List.copyOf(reached.values()));
     }
 
     private void write(Path to) {

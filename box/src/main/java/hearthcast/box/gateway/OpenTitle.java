@@ -107,7 +107,7 @@ final class OpenTitle {
     }
 
     /**
-     * Makes {@link #hasEnded} sure for an edition that has been replaced, and so changes no more.
+     * Makes {@link #hasEnded} sure for an edition that has been replaced. An end that it gets later does not count.
      *
      * @param mustKnow otherwise one try is enough
      */

@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.box.gateway.NumberingFile.Audience;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.HomeDirectory;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
 final class OpenTitles {
     private static final int MAX_OPEN = 8;
-    private static final int MOST_AUDIENCES = 32;
     private static final int LOOK_UPS = 2;
     private static final int REVOKED_RETRY_MS = 60_000;
 
@@ -48,16 +48,12 @@ final class OpenTitles {
         record Nothing(String why) implements Found {}
     }
 
-    /** The players of a channel that tuned in during one edition. */
-    private record Audience(String name, int since) {}
-
     private final SegmentFetcher fetcher;
     private final Segments segments;
     private final Memory memory;
     private final NumberingFile numberings;
     private final long capacityBytes;
     private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
-    private final SequencedMap<Audience, Integer> reached = new LinkedHashMap<>();
     private final Object unpacking = new Object();
 
     /**
@@ -92,7 +88,7 @@ final class OpenTitles {
             Numbering.Shown shown = title.live()
                             && !document.listsPlaylists()
                             && target.edition().isEmpty()
-                    ? numbered(opened.numbering(), contents, request, stays)
+                    ? numbered(opened.numbering(), title, contents, request, stays)
                     : new Numbering.Shown(document, title.id());
             // A live stream that is published anew goes on in the new edition, which its players have to follow.
             boolean isOnAir = title.live()
@@ -115,8 +111,9 @@ final class OpenTitles {
     }
 
     /** The channel may have gone on in a new edition while the box was restarting. */
-    private Numbering.Shown numbered(Numbering numbering, Contents contents, Request request, boolean stays)
-            throws InterruptedException {
+    private Numbering.Shown numbered(
+            Numbering numbering, Title title, Contents contents, Request request, boolean stays)
+            throws Unavailable, InterruptedException {
         String path = request.target().path();
         int unseen = numbering.unseenEdition(contents, path);
         Title earlier =
@@ -128,6 +125,18 @@ final class OpenTitles {
             } catch (Unavailable _) {
                 // A channel that plays matters more than one whose numbers go on.
             }
+        }
+        String since = request.target().since();
+        if (ID.matcher(since).matches()) {
+            // Those who had the last programme may have left before its end. If not, they are kept there.
+            int last = numbering.followedEdition();
+            if (last >= 0
+                    && last < Math.min(title.id(), Integer.parseInt(since))
+                    && followed(last, title, request.patience()).id() < title.id()) {
+                numbering.onEndedUnseen(last);
+            }
+        } else {
+            numbering.onAskedWithoutSince(contents, path);
         }
         return stays ? numbering.showReplaced(contents, path) : numbering.show(contents, path);
     }
@@ -192,23 +201,27 @@ final class OpenTitles {
         return title != null && title.name().equals(target.title()) ? title : null;
     }
 
-    /** A live player follows its channel from edition to edition, but not past an end. */
+    /** A live player follows its channel from edition to edition, but not past an end, nor back to one that came late. */
     private Title followed(int since, Title newest, Patience patience) throws Unavailable, InterruptedException {
         Audience audience = new Audience(newest.name(), since);
         Catalog catalog = fetcher.catalog();
-        for (int id = advance(audience, since);
+        int from = numberings.advance(audience, since);
+        Title last = newest;
+        for (int id = from;
                 id < newest.id();
                 id = id - since < NEAR_IDS ? id + 1 : Math.max(id + 1, newest.id() - NEAR_IDS)) {
             Title edition = catalog.title(id);
             if (edition != null && edition.name().equals(newest.name())) {
-                advance(audience, id);
+                numberings.advance(audience, id);
                 if (!edition.live() || hasEnded(edition, newest, patience)) {
-                    return firstEnded(since, edition);
+                    last = edition;
+                    break;
                 }
             }
         }
-        advance(audience, newest.id());
-        return firstEnded(since, newest);
+        Title found = firstEnded(from, last);
+        numberings.advance(audience, found.id());
+        return found;
     }
 
     private boolean hasEnded(Title replaced, Title newest, Patience patience) throws Unavailable, InterruptedException {
@@ -218,19 +231,9 @@ final class OpenTitles {
         return opened.hasEnded();
     }
 
-    /** Notes that these players have come as far as this edition, and returns the furthest that they have come. */
-    private synchronized int advance(Audience audience, int id) {
-        int furthest = Math.max(id, reached.getOrDefault(audience, id));
-        reached.putLast(audience, furthest);
-        if (reached.size() > MOST_AUDIENCES) {
-            reached.pollFirstEntry();
-        }
-        return furthest;
-    }
-
-    private synchronized Title firstEnded(int since, Title newest) {
+    private synchronized Title firstEnded(int from, Title newest) {
         return open.entrySet().stream()
-                .filter(one -> one.getKey() >= since && one.getKey() < newest.id())
+                .filter(one -> one.getKey() >= from && one.getKey() < newest.id())
                 .filter(one -> one.getValue().name().equals(newest.name())
                         && one.getValue().hasEnded())
                 .flatMap(one -> Stream.ofNullable(fetcher.catalog().title(one.getKey())))

@@ -5,12 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.server.publish.LiveEnv;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the URLs that a live player has lead it later on. */
@@ -175,6 +184,116 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @Test
+    void aPublisherThatHasYetToHearThatItIsReplacedWritesNoEnd() throws Exception {
+        ScriptedEncoder old = encoder;
+        LiveEnv atOnce = new LiveEnv(InstantSource.system(), Runnable::run);
+        LiveChannel replaced =
+                new LiveChannel(cluster, "tv", Input.of(old.folder.resolve("top.m3u8")), 0, false, atOnce, _ -> {});
+        running.add(replaced);
+        encode(0, HIGH, LOW);
+        String rung = lastUri("top.m3u8");
+        replaceWith("b");
+
+        old.end(HIGH, LOW);
+        State state = pollAlone(replaced);
+
+        assertThat(index().hasEnded()).isFalse();
+        assertThat(state).isEqualTo(State.WITHDRAWN);
+        assertThat(cluster.text("tv/" + lastUri(rung))).isEqualTo("b 300 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChannelEndsWithoutControl(boolean hangs) throws Exception {
+        LiveChannel channel = goOnAir();
+        CompletableFuture<Void> back = new CompletableFuture<>();
+        cluster.control = () -> {
+            if (hangs) {
+                back.join();
+            }
+            throw new IOException("control is down");
+        };
+
+        encoder.end(HIGH, LOW);
+        State state = pollAlone(channel);
+        back.complete(null);
+
+        assertThat(state).isEqualTo(State.ENDED);
+        assertThat(index().hasEnded()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPlayerIsNotThrownBackToALateEndOfAnEditionThatItHasLeft(boolean boxRestarts) throws Exception {
+        Path data = Files.createDirectory(folder.resolve("data"));
+        cluster.restartGateway(data);
+        ScriptedEncoder old = encoder;
+        LiveChannel replaced = goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        String followed = cluster.text(rung);
+
+        cluster.control = () -> {
+            throw new IOException("control is out of this publisher's reach");
+        };
+        old.end(HIGH, LOW);
+        assertThat(pollAlone(replaced)).isEqualTo(State.ENDED);
+        if (boxRestarts) {
+            cluster.restartGateway(data);
+        }
+        while (!cluster.text("tv/300.m3u8?hearthcast-edition=0").contains("ENDLIST")) {
+            Thread.sleep(10);
+        }
+
+        assertThat(cluster.text(rung)).isEqualTo(followed).contains("MEDIA-SEQUENCE:3\n");
+    }
+
+    @Test
+    void theNextProgrammeIsWholeForAViewerWhoLeftTheLastBeforeItsEnd() throws Exception {
+        goOnAir();
+        String left = "tv/" + lastUri("top.m3u8");
+        cluster.text(left);
+        endAndBeginNext();
+
+        String next = cluster.text("tv/" + lastUri("top.m3u8"));
+
+        assertThat(next).contains("MEDIA-SEQUENCE:0\n", "300-0.m4s", "300-3.m4s");
+        assertThat(cluster.text(left)).contains("ENDLIST");
+    }
+
+    @Test
+    void aViewerWhoTunesInAfterATakeoverLeavesOthersTheirNumbers() throws Exception {
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        cluster.text("tv/" + lastUri("top.m3u8"));
+
+        assertThat(cluster.text(rung)).contains("MEDIA-SEQUENCE:3\n");
+    }
+
+    @Test
+    void aViewerOfTheNextProgrammeDoesNotSetALonePlaylistsNumbersBack() throws Exception {
+        goOnAir();
+        cluster.text("tv/300.m3u8");
+        endAndBeginNext();
+        cluster.text("tv/" + lastUri("top.m3u8"));
+
+        assertThat(cluster.text("tv/300.m3u8")).contains("MEDIA-SEQUENCE:3\n");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its reload looks like a new viewer's request", withExceptions = AssertionError.class)
+    void aPlayerOfALonePlaylistIsNotLedPastAnEndBetweenTwoReloads() throws Exception {
+        goOnAir();
+        cluster.text("tv/300.m3u8");
+        endAndBeginNext();
+
+        assertThat(cluster.text("tv/300.m3u8")).contains("ENDLIST");
+    }
+
+    @Test
     void aPlayerOfARunningChannelFollowsItIntoANewEdition() throws Exception {
         running.remove(goOnAir());
         String rung = lastUri("top.m3u8");
@@ -216,6 +335,23 @@ class ChannelPlayerTest extends ChannelStage {
         encoder = new ScriptedEncoder(folder.resolve(name), name);
         encoder.ladder(HIGH, LOW);
         goOnAir();
+    }
+
+    private void endAndBeginNext() throws Exception {
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("b");
+        encode(3, HIGH, LOW);
+        Thread.sleep(250); // Reloads that are closer together share an index.
+    }
+
+    /** Runs a publisher for longer than it holds an end back, with no check of the catalogue. */
+    private State pollAlone(LiveChannel channel) throws IOException {
+        State state = State.PUBLISHING;
+        for (long untilMs = nowMs + 10_000; state == State.PUBLISHING && nowMs < untilMs; nowMs += STEP_MS) {
+            state = channel.poll(nowMs);
+        }
+        return state;
     }
 
     private String lastUri(String playlist) throws Exception {

@@ -76,6 +76,13 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         void check(int edition) throws IOException;
     }
 
+    /** Hears of each question that only control can answer, and throws or waits if that is away. */
+    public volatile Outage control = () -> {};
+
+    public interface Outage {
+        void check() throws IOException;
+    }
+
     public final AtomicInteger catalogRefreshes = new AtomicInteger();
 
     private final Map<Integer, Integer> terms = new ConcurrentHashMap<>();
@@ -173,6 +180,12 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public Title current(String name) {
         return titles.get(name);
+    }
+
+    @Override
+    public Title currentNow(String name) throws IOException {
+        control.check();
+        return current(name);
     }
 
     @Override
