@@ -294,6 +294,36 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @Test
+    @ExpectedToFail(value = "its reload looks like a new viewer's request", withExceptions = AssertionError.class)
+    void aPlayerOfAnMpdIsNotLedPastAnEndBetweenTwoReloads() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.mpd", false);
+        encode(1, HIGH, LOW);
+        cluster.text("tv/top.mpd");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        running.clear();
+        encoder = new ScriptedEncoder(folder.resolve("b"), "b");
+        encoder.ladder(HIGH, LOW);
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.mpd", false);
+        encode(1, HIGH, LOW);
+        Thread.sleep(250);
+
+        assertThat(cluster.text("tv/top.mpd")).contains("mediaPresentationDuration");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its request looks like another player's reload", withExceptions = AssertionError.class)
+    void theNextProgrammeIsWholeForAViewerOfALonePlaylist() throws Exception {
+        goOnAir();
+        cluster.text("tv/300.m3u8");
+        endAndBeginNext();
+
+        assertThat(cluster.text("tv/300.m3u8")).contains("300-0.m4s", "300-3.m4s");
+    }
+
+    @Test
     void aPlayerOfARunningChannelFollowsItIntoANewEdition() throws Exception {
         running.remove(goOnAir());
         String rung = lastUri("top.m3u8");
