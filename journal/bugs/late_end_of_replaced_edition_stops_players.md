@@ -24,3 +24,5 @@ An audience that was led past an end whose index was out of reach, which is a kn
 **Left.** By reading: a replaced publisher that gets no answer from control, or is replaced while its end is on the way, still writes it. A player that has not yet followed then stops at that end. Its numbers do not go back.
 
 **Rerun.** The tester's script held on all four channels. No publisher wrote an end in it, so only the tests above show the gateway's part.
+With all three control replicas killed, a player got a channel's end after 1.5 s. The publisher said so, but exited with 1 after 15 s more. By reading, that is `OperatorCommand.call`,
+which this fix does not touch: it confirms the first listing with control after the end. It was seen once, and not run on an earlier build.
