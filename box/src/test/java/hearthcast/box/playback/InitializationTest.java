@@ -82,6 +82,10 @@ class InitializationTest {
                         out.write(cluster.stored.get(SegmentKey.of(title.id(), track, sequence)));
                     }
                 }
+                assertThat(Initialization.stretches(title, track, cluster.stored::get))
+                        .singleElement()
+                        .extracting(Initialization.Stretch::initialization)
+                        .isEqualTo(Initialization.of(title, track, cluster.stored::get));
                 Ffmpeg.run(scratch, "-xerror -i saved -f framecrc frames.txt");
                 List<String> frames = Files.readAllLines(scratch.resolve("frames.txt"));
                 assertThat(frames).filteredOn(line -> !line.startsWith("#")).hasSize(30);

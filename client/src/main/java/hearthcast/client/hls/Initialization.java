@@ -7,10 +7,14 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
@@ -18,7 +22,7 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the bytes that a player needs before a track's first segment, as the title's manifests name them. */
+/** Finds the bytes that a player needs before a track's segments, as the title's manifests name them. */
 public final class Initialization {
     private static final Pattern RANGE = Pattern.compile(" *([0-9]{1,18})-([0-9]{1,18}) *");
     private static final Pattern VARIABLE = Pattern.compile("\\$(\\w*)(?:%0([0-9]{1,2})d)?\\$");
@@ -38,53 +42,155 @@ public final class Initialization {
         }
     }
 
+    /** What one manifest says. */
+    @FunctionalInterface
+    private interface Manifest {
+        /** Null if it does not name the segment. */
+        @Nullable
+        Place initializationOf(Place segment);
+    }
+
+    /**
+     * A representation in one period.
+     *
+     * @param media matches the names of its segments, with the number or time as its first group
+     * @param first that of its first segment
+     */
+    private record Series(Pattern media, long first, Place initialization) {}
+
+    /** Segments that are played one after another, and the bytes that a decoder needs before them. */
+    public static final class Stretch {
+        private final byte[] initialization;
+        private final List<Long> segments = new ArrayList<>();
+
+        private Stretch(byte[] initialization) {
+            this.initialization = initialization;
+        }
+
+        /** Empty if they need none. */
+        public byte[] initialization() {
+            return initialization.clone();
+        }
+
+        /** The keys to fetch, in order. */
+        public List<Long> segments() {
+            return Collections.unmodifiableList(segments);
+        }
+    }
+
     private Initialization() {}
 
-    /** For a title on demand. Empty if the track needs none, as in MPEG-TS. */
+    /**
+     * For a title on demand: that of the track's segment 0. Others may need {@linkplain #stretches another}. Empty if the
+     * track needs none, as in MPEG-TS.
+     */
     public static byte[] of(Title title, int track, Fetch fetch) throws Exception {
+        if (track < TrackLayout.FIRST_MEDIA_TRACK) {
+            return new byte[0];
+        }
+        TitleIndex index = index(title, fetch);
+        Place first = segments(title, index).getOrDefault(SegmentKey.of(title.id(), track, 0), Place.NONE);
+        return read(title, index, initializationOf(first, manifestOf(index, List.of(first))), fetch);
+    }
+
+    /**
+     * For a title on demand: the track's {@link PlayingOrder}, cut wherever the initialisation changes, as it may after a
+     * logo or an ad.
+     */
+    public static List<Stretch> stretches(Title title, int track, Fetch fetch) throws Exception {
+        List<Long> order = PlayingOrder.of(title, track, fetch);
+        if (track < TrackLayout.FIRST_MEDIA_TRACK) {
+            Stretch all = new Stretch(new byte[0]);
+            all.segments.addAll(order);
+            return List.of(all);
+        }
+        TitleIndex index = index(title, fetch);
+        Map<Long, Place> segments = segments(title, index);
+        List<Place> played = order.stream()
+                .map(key -> segments.getOrDefault(key, Place.NONE))
+                .toList();
+        Manifest manifest = manifestOf(index, played);
+        Map<Place, byte[]> contents = new HashMap<>();
+        List<Stretch> stretches = new ArrayList<>();
+        for (int i = 0; i < order.size(); i++) {
+            // One that is not named goes on from the last: it is the rest of a long segment, or of a SegmentList.
+            Place place = i == 0 ? initializationOf(played.get(i), manifest) : manifest.initializationOf(played.get(i));
+            if (place != null) {
+                byte[] content = contents.get(place);
+                if (content == null) {
+                    content = read(title, index, place, fetch);
+                    contents.put(place, content);
+                }
+                if (i == 0 || !Arrays.equals(content, stretches.getLast().initialization)) {
+                    stretches.add(new Stretch(content));
+                }
+            }
+            stretches.getLast().segments.add(order.get(i));
+        }
+        return List.copyOf(stretches);
+    }
+
+    private static TitleIndex index(Title title, Fetch fetch) throws Exception {
+        return TitleIndex.fromBytes(fetch.segment(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, 0)));
+    }
+
+    private static Map<Long, Place> segments(Title title, TitleIndex index) {
+        Map<Long, Place> segments = new HashMap<>();
+        index.files()
+                .forEach((file, pieces) -> pieces.forEach(
+                        one -> segments.putIfAbsent(one.key(title.id()), new Place(file, one.offset(), one.end()))));
+        return segments;
+    }
+
+    private static byte[] read(Title title, TitleIndex index, Place place, Fetch fetch) throws Exception {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        if (track >= TrackLayout.FIRST_MEDIA_TRACK) {
-            TitleIndex index =
-                    TitleIndex.fromBytes(fetch.segment(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, 0)));
-            Place place = place(index, track);
-            for (Piece piece : index.files().getOrDefault(place.file, List.of())) {
-                if (piece.offset() >= place.to
-                        || (place.to == Long.MAX_VALUE && piece.track() != TrackLayout.ASSET_TRACK)) {
-                    break;
-                }
-                long from = Math.max(place.from, piece.offset());
-                if (from < piece.end()) {
-                    byte[] inline = piece.inline();
-                    out.write(
-                            inline != null ? inline : fetch.segment(piece.key(title.id())),
-                            (int) (from - piece.offset()),
-                            (int) (Math.min(place.to, piece.end()) - from));
-                }
+        for (Piece piece : index.files().getOrDefault(place.file, List.of())) {
+            if (piece.offset() >= place.to
+                    || (place.to == Long.MAX_VALUE && piece.track() != TrackLayout.ASSET_TRACK)) {
+                break;
+            }
+            long from = Math.max(place.from, piece.offset());
+            if (from < piece.end()) {
+                byte[] inline = piece.inline();
+                out.write(
+                        inline != null ? inline : fetch.segment(piece.key(title.id())),
+                        (int) (from - piece.offset()),
+                        (int) (Math.min(place.to, piece.end()) - from));
             }
         }
         return out.toByteArray();
     }
 
-    private static Place place(TitleIndex index, int track) throws IOException {
-        Place first = index.files().entrySet().stream()
-                .flatMap(file -> file.getValue().stream()
-                        .filter(one -> one.track() == track && one.sequence() == 0)
-                        .map(one -> new Place(file.getKey(), one.offset(), one.end())))
-                .findAny()
-                .orElse(Place.NONE);
-        for (var manifest : index.playlists().entrySet()) {
-            Place named = TitleIndex.isMpd(manifest.getValue())
-                    ? inMpd(manifest.getKey(), manifest.getValue(), first.file)
-                    : inPlaylist(manifest.getKey(), manifest.getValue(), first);
-            if (named != null) {
-                return named;
-            }
-        }
+    private static Place initializationOf(Place first, Manifest manifest) {
         // A rendition that is one file has them at its start.
-        return Place.startOf(first.file);
+        return Objects.requireNonNullElse(manifest.initializationOf(first), Place.startOf(first.file));
     }
 
-    private static @Nullable Place inPlaylist(String path, String text, Place segment) {
+    /** The first that names the most of them. Another rendition's may name some, such as a logo. */
+    private static Manifest manifestOf(TitleIndex index, List<Place> segments) throws IOException {
+        Manifest best = _ -> null;
+        long most = 0;
+        for (var text : index.playlists().entrySet()) {
+            if (most == segments.size()) {
+                break;
+            }
+            Manifest one = TitleIndex.isMpd(text.getValue())
+                    ? readMpd(text.getKey(), text.getValue())
+                    : readPlaylist(text.getKey(), text.getValue());
+            long named = segments.stream()
+                    .filter(segment -> one.initializationOf(segment) != null)
+                    .count();
+            if (named > most) {
+                best = one;
+                most = named;
+            }
+        }
+        return best;
+    }
+
+    private static Manifest readPlaylist(String path, String text) {
+        Map<String, Place> ofFiles = new HashMap<>();
+        Map<String, Place> ofRanges = new HashMap<>();
         Place map = Place.NONE;
         Place range = Place.NONE;
         boolean isRanged = false;
@@ -97,13 +203,46 @@ public final class Initialization {
                 range = byteRange("", line.value(), range.to);
                 isRanged = true;
             } else if (uri != null && line.isUri()) {
-                if (resolve(path, uri).equals(segment.file) && (!isRanged || range.from == segment.from)) {
-                    return map;
+                if (isRanged) {
+                    ofRanges.putIfAbsent(range.from + " " + resolve(path, uri), map);
+                } else {
+                    ofFiles.putIfAbsent(resolve(path, uri), map);
                 }
                 isRanged = false;
             }
         }
-        return null;
+        return segment -> ofRanges.getOrDefault(segment.from + " " + segment.file, ofFiles.get(segment.file));
+    }
+
+    /** Periods may share a template. A segment is then of the one that starts last before it. */
+    private static @Nullable Place inSeries(List<Series> all, Place segment) {
+        Series best = null;
+        boolean hasBegun = false;
+        for (Series one : all) {
+            Matcher name = one.media.matcher(segment.file);
+            if (name.matches()) {
+                boolean isBefore = name.groupCount() > 0 && one.first <= number(name.group(1));
+                if (best == null || (isBefore && (!hasBegun || one.first > best.first))) {
+                    best = one;
+                    hasBegun = isBefore;
+                }
+            }
+        }
+        return best == null ? null : best.initialization;
+    }
+
+    private static Series series(Map<String, String> one) {
+        String media = one.getOrDefault("media", "");
+        int time = media.indexOf("$Time");
+        boolean isTimed = time >= 0 && !media.substring(0, time).contains("$Number");
+        return new Series(
+                Pattern.compile(locate(one, "media", true)),
+                number(isTimed ? one.getOrDefault("t", "0") : one.getOrDefault("startNumber", "1")),
+                inRepresentation(one));
+    }
+
+    private static long number(String text) {
+        return text.strip().matches("[0-9]{1,18}") ? Long.parseLong(text.strip()) : 0;
     }
 
     /** Reads {@code LENGTH[@OFFSET]}. */
@@ -126,13 +265,15 @@ public final class Initialization {
     }
 
     /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
-    private static @Nullable Place inMpd(String path, String text, String segment) throws IOException {
+    private static Manifest readMpd(String path, String text) throws IOException {
         XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
         parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         // The JDK counts each &amp; against these.
         parsers.setProperty("jdk.xml.maxGeneralEntitySizeLimit", "0");
         parsers.setProperty("jdk.xml.totalEntitySizeLimit", "0");
         Deque<Map<String, String>> levels = new ArrayDeque<>(List.of(new HashMap<>(Map.of("base", path))));
+        List<Series> all = new ArrayList<>();
+        boolean isFirstRun = false;
         try {
             XMLStreamReader xml = parsers.createXMLStreamReader(new StringReader(text));
             while (xml.hasNext()) {
@@ -141,9 +282,14 @@ public final class Initialization {
                 boolean isLevel = name.matches("Period|AdaptationSet|Representation");
                 if (xml.isEndElement() && isLevel) {
                     Map<String, String> one = levels.pop();
-                    if (name.equals("Representation") && segment.matches(locate(one, "media", true))) {
-                        return inRepresentation(one);
+                    if (name.equals("Representation")) {
+                        all.add(series(one));
                     }
+                } else if (xml.isStartElement() && name.equals("SegmentTimeline")) {
+                    isFirstRun = true;
+                } else if (xml.isStartElement() && name.equals("S") && isFirstRun) {
+                    levels.getFirst().put("t", Objects.requireNonNullElse(xml.getAttributeValue(null, "t"), "0"));
+                    isFirstRun = false;
                 } else if (xml.isStartElement() && name.equals("BaseURL")) {
                     levels.getFirst().merge("base", xml.getElementText().strip(), Initialization::resolve);
                 } else if (xml.isStartElement()
@@ -159,7 +305,7 @@ public final class Initialization {
                     }
                 }
             }
-            return null;
+            return segment -> inSeries(all, segment);
         } catch (XMLStreamException e) {
             throw new IOException(path + " cannot be read", e);
         }
@@ -181,7 +327,7 @@ public final class Initialization {
                     return Matcher.quoteReplacement("0".repeat(Math.max(0, zeros)) + value);
                 });
         String path = resolve(representation.getOrDefault("base", ""), filled);
-        return asPattern ? Pattern.quote(path).replace("\0", "\\E[0-9]+\\Q") : path;
+        return asPattern ? Pattern.quote(path).replace("\0", "\\E([0-9]+)\\Q") : path;
     }
 
     private static String resolve(String from, String uri) {

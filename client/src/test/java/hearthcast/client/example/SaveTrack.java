@@ -3,7 +3,6 @@ package hearthcast.client.example;
 import hearthcast.client.RefusedException;
 import hearthcast.client.ViewerClient;
 import hearthcast.client.hls.Initialization;
-import hearthcast.client.hls.PlayingOrder;
 import hearthcast.core.catalog.Title;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -11,11 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 
-/** Saves a title's last rendition as a playable file. Arguments: JOIN_FILE DATA_DIR TITLE OUTPUT. */
+/**
+ * Saves a title's last rendition as a playable file. Arguments: JOIN_FILE DATA_DIR TITLE OUTPUT. A file can have only one
+ * initialisation, so where that changes the rendition goes on in OUTPUT.2, OUTPUT.3 and so on.
+ */
 public final class SaveTrack {
     public static void main(String[] args) throws Exception {
-        try (ViewerClient viewer = ViewerClient.connect(Path.of(args[0]), Path.of(args[1]), null);
-                OutputStream out = Files.newOutputStream(Path.of(args[3]))) {
+        try (ViewerClient viewer = ViewerClient.connect(Path.of(args[0]), Path.of(args[1]), null)) {
             Title title = viewer.findTitle(args[2]);
             if (title == null) {
                 throw new IllegalArgumentException("no such title: " + args[2]);
@@ -24,9 +25,17 @@ public final class SaveTrack {
             while (title.tracks().get(track).segments() == 0 && track > 0) {
                 track--;
             }
-            out.write(Initialization.of(title, track, segment -> fetch(viewer, segment)));
-            for (long segment : PlayingOrder.of(title, track, key -> fetch(viewer, key))) {
-                out.write(fetch(viewer, segment));
+            int files = 0;
+            for (var stretch : Initialization.stretches(title, track, key -> fetch(viewer, key))) {
+                files++;
+                Path file = Path.of(files == 1 ? args[3] : args[3] + "." + files);
+                try (OutputStream out = Files.newOutputStream(file)) {
+                    out.write(stretch.initialization());
+                    for (long segment : stretch.segments()) {
+                        out.write(fetch(viewer, segment));
+                    }
+                }
+                System.out.println("Saved " + file);
             }
         }
     }
