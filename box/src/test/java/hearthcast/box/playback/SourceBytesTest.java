@@ -301,6 +301,45 @@ class SourceBytesTest extends PackageStage {
         assertThatThrownBy(() -> edition("/s.m3u8")).hasMessageContainingAll("head.vtt", "error message");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "v.m3u8, Try later",
+        "v.m3u8, ''",
+        "video.mpd, '{\"error\":1}'",
+        "audio.mpd, Try later",
+        "text.mpd, Try later"
+    })
+    void anErrorTextIsNoInitialization(String top, String text) throws Exception {
+        serveInitialization(text);
+        assertThatThrownBy(() -> edition("/" + top)).hasMessageContainingAll("film.dash", "error message");
+
+        serveInitialization(media("head"));
+        publish(edition("/" + top));
+        assertThat(cluster.text("show/film.dash")).isEqualTo(media("head"));
+    }
+
+    @Test
+    void aHeaderOfSubtitlesNeedsNoExtension() throws Exception {
+        serveInitialization("WEBVTT\n");
+        publish(edition("/v.m3u8"));
+
+        assertThat(cluster.text("show/film.dash")).isEqualTo("WEBVTT\n");
+    }
+
+    private void serveInitialization(String text) {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "v.m3u8" -> playlist("#EXT-X-MAP:URI=\"film.dash\"\n", "1.dash");
+                    case "film.dash" -> text;
+                    case "1.dash" -> media("video");
+                    default -> """
+                            <MPD><Period duration="PT2S"><AdaptationSet contentType="%s"><Representation id="v">
+                            <SegmentTemplate initialization="film.dash" media="$Number$.dash">
+                            <SegmentTimeline><S d="2"/></SegmentTimeline></SegmentTemplate>
+                            </Representation></AdaptationSet></Period></MPD>""".formatted(ask.name().replace(".mpd", ""));
+                });
+    }
+
     private void serveSubtitles(String text) {
         cdn.script = ask -> ok(
                 switch (ask.name()) {

@@ -93,6 +93,34 @@ class TemplatesTest extends PackageStage {
         assertThat(playedOfOneFile("0+4000 4000+4000", "")).isEqualTo("film");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "0:0123 2:0123 3:0123, film",
+        "0:base 2:whole 3:whole, film",
+        "0:whole 2:whole, film",
+        "0:0123 0:0123, filmfilm",
+        "0:base 0:whole, filmfilm",
+        "0:01 2:23, film",
+        "0:0123 2:23, filmlm"
+    })
+    void periodsThatEachListAllOfAFilePlayItOnceUnlessTheyBeginAlike(String periods, String played) throws Exception {
+        write("v.mp4", "film");
+        StringBuilder all = new StringBuilder();
+        for (String period : periods.split(" ", -1)) {
+            String[] parts = period.split(":", 2);
+            String urls = parts[1].equals("whole")
+                    ? "<SegmentURL media='v.mp4'/>"
+                    : parts[1].replaceAll(".", "<SegmentURL mediaRange='$0-$0'/>");
+            String list =
+                    "<SegmentList duration='1' presentationTimeOffset='%s'>%s</SegmentList>".formatted(parts[0], urls);
+            all.append("<Period duration='PT2S'><AdaptationSet><Representation id='v'><BaseURL>v.mp4</BaseURL>")
+                    .append(parts[1].equals("base") ? "" : list)
+                    .append("</Representation></AdaptationSet></Period>");
+        }
+
+        assertThat(playedOf(all.toString())).isEqualTo(played);
+    }
+
     private String playedOfOneFile(String periods, String index) throws Exception {
         StringBuilder all = new StringBuilder();
         for (String period : periods.split(" ", -1)) {
@@ -102,7 +130,11 @@ class TemplatesTest extends PackageStage {
                     <SegmentBase timescale='1000' presentationTimeOffset='%s' %s/>
                     </Representation></AdaptationSet></Period>""".formatted(Integer.parseInt(times[1]) / 1000.0, times[0], index));
         }
-        Title title = publish(new Edition(write("m.mpd", mpd(all.toString()))));
+        return playedOf(all.toString());
+    }
+
+    private String playedOf(String periods) throws Exception {
+        Title title = publish(new Edition(write("m.mpd", mpd(periods))));
         return PlayingOrder.of(title, 2, cluster.stored::get).stream()
                 .map(key -> new String(cluster.stored.get(key), StandardCharsets.UTF_8))
                 .collect(Collectors.joining());

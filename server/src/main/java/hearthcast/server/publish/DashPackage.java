@@ -33,6 +33,9 @@ final class DashPackage {
     /** Sound is cut between its frames, and so misses a period's bounds by less than this. */
     private static final int SLIVER_MS = 100;
 
+    /** What a period lists of a file, and where in the file it begins. */
+    private record Listed(List<String> bytes, boolean isAll, long offsetMs) {}
+
     private final PackageFiles files;
     private final Mpd mpd;
     private final List<String> notices = new ArrayList<>();
@@ -50,6 +53,9 @@ final class DashPackage {
 
     /** The bytes that were listed last of each representation's file, if periods divide it between them. */
     private final Map<String, String> listedLast = new HashMap<>();
+
+    /** What was listed first of each representation's file. */
+    private final Map<String, Listed> listedFirst = new HashMap<>();
 
     private boolean renamed;
     private int segments;
@@ -77,17 +83,19 @@ final class DashPackage {
                         .add(one.millisInPeriod(0)));
         for (Representation one : mpd.representations()) {
             List<Segment> listed = one.isOneFile() ? ofFile(one) : ofSlots(one);
-            renditions
-                    .computeIfAbsent(
-                            one.key(),
-                            _ -> new Rendition(
-                                    new ArrayList<>(), one.grade(), !one.type().matches("video|audio|"), spares))
-                    .segments()
-                    .addAll(listed);
+            Rendition rendition = renditions.computeIfAbsent(
+                    one.key(),
+                    _ -> new Rendition(new ArrayList<>(), one.grade(), !one.isPlayed(), new HashSet<>(), spares));
+            if (!carriesOn(one, listed)) {
+                rendition.segments().addAll(listed);
+            }
             List<Reference> beside = Stream.concat(Stream.ofNullable(one.initialization()), one.sideFiles().stream())
                     .map(address -> reference(one, address, Kind.ASSET))
                     .toList();
             others.addAll(beside);
+            if (one.initialization() != null) {
+                rendition.initializations().add(beside.getFirst().path());
+            }
             Stream.concat(listed.stream().flatMap(segment -> Stream.ofNullable(segment.reference())), beside.stream())
                     .forEach(listings.computeIfAbsent(one.key(), _ -> new ArrayList<>())::add);
             renamed |= one.levels().stream()
@@ -123,13 +131,47 @@ final class DashPackage {
         List<Segment> all = index != null && !index.segments().isEmpty()
                 ? index.segments()
                 : List.of(new Segment(reference(one, one.file(), Kind.SEGMENT), startMs, durationMs, false));
-        if (offsets.getOrDefault(fileOf(one), Set.of()).size() < 2) {
+        if (!isDivided(one)) {
             return all;
         }
         List<Segment> within = index == null ? List.of() : inPeriod(one, index);
         List<Segment> part = within.isEmpty() ? all : within;
         String last = listedLast.put(fileOf(one), bytesOf(part.getLast()));
         return bytesOf(part.getFirst()).equals(last) ? part.subList(1, part.size()) : part;
+    }
+
+    /**
+     * Whether the period only goes on in a file that an earlier one has listed in full. Shaka Packager gives each period a
+     * SegmentList of all the file, with another offset. What is really played again has the same offset again.
+     */
+    private boolean carriesOn(Representation one, List<Segment> listed) {
+        List<Reference> parts = listed.stream()
+                .map(segment -> Objects.requireNonNull(segment.reference()))
+                .toList();
+        List<String> names = parts.stream()
+                .map(part -> one.key() + " " + part.path() + " " + part.url())
+                .distinct()
+                .toList();
+        if (names.size() != 1
+                || one.template() != null
+                || !one.inherited("SegmentTimeline").isEmpty()) {
+            return false;
+        }
+        Listed now = new Listed(
+                parts.stream().map(part -> part.offset() + " " + part.length()).toList(),
+                one.isOneFile()
+                        ? !isDivided(one)
+                        : parts.size() == 1 && parts.getFirst().isWhole(),
+                one.millisInPeriod(0));
+        Listed first = listedFirst.putIfAbsent(names.getFirst(), now);
+        return first != null
+                && !one.isOneFile()
+                && first.offsetMs != now.offsetMs
+                && (first.bytes.equals(now.bytes) || (first.isAll && now.isAll));
+    }
+
+    private boolean isDivided(Representation one) {
+        return offsets.getOrDefault(fileOf(one), Set.of()).size() > 1;
     }
 
     private static String fileOf(Representation one) {

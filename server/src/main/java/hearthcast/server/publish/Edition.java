@@ -311,9 +311,14 @@ public final class Edition {
         Map<String, Segment> wanted = new LinkedHashMap<>();
         Set<String> played = presentation.renditions().stream()
                 .filter(one -> !one.isText())
-                .flatMap(one -> one.segments().stream())
-                .flatMap(one -> Stream.ofNullable(one.reference()))
-                .map(Reference::path)
+                .flatMap(one -> Stream.concat(
+                        one.initializations().stream(),
+                        one.segments().stream()
+                                .flatMap(segment -> Stream.ofNullable(segment.reference()))
+                                .map(Reference::path)))
+                .collect(Collectors.toSet());
+        Set<String> initializations = presentation.renditions().stream()
+                .flatMap(one -> one.initializations().stream())
                 .collect(Collectors.toSet());
         Stream.concat(
                         presentation.renditions().stream().flatMap(one -> one.segments().stream()),
@@ -326,7 +331,7 @@ public final class Edition {
                         wanted.merge(one.reference().path(), one, (a, b) -> a.optional() ? b : a);
                     }
                 });
-        Function<Segment, List<File>> find = segment -> find(segment, played, presentation.isEnded());
+        Function<Segment, List<File>> find = segment -> find(segment, played, initializations, presentation.isEnded());
         Stream<Segment> all = wanted.values().stream();
         (access.hosts().isEmpty() ? all.map(find) : all.gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, find)))
                 .flatMap(List::stream)
@@ -334,9 +339,12 @@ public final class Edition {
     }
 
     /** Empty if an optional file is not there, which object stores say with a 403. */
-    private List<File> find(Segment segment, Set<String> played, boolean isEnded) {
+    private List<File> find(Segment segment, Set<String> played, Set<String> initializations, boolean isEnded) {
         Reference file = Objects.requireNonNull(segment.reference());
         Expected expected = PackageFiles.expected(file, played.contains(file.path()));
+        if (expected == Expected.ANYTHING && initializations.contains(file.path())) {
+            expected = Expected.SEGMENT;
+        }
         try {
             PackageFiles.Content head = source.head(file, expected);
             return List.of(new File(

@@ -58,14 +58,19 @@ final class HlsPackage {
                         + " has no EXT-X-ENDLIST. It is published as it stands; --live would follow it."));
         List<Rendition> renditions = media.stream()
                 .map(playlist -> new Rendition(
-                        playlist.segments(), entry.gradeOf(playlist.path()), isSubtitles(entry, playlist.path())))
+                        playlist.segments(),
+                        entry.gradeOf(playlist.path()),
+                        isSubtitles(entry, playlist.path()),
+                        maps(playlist)))
                 .collect(Collectors.toCollection(ArrayList::new));
         for (Reference link : media.stream().flatMap(Playlist::references).toList()) {
             if (link.kind() == Kind.LINK && seen.add(link.path())) {
                 Edition.checkTracks(link.where(), seen.size());
                 Presentation linked = readLinked(files, link, seen);
                 linked.texts().forEach(texts::putIfAbsent);
-                linked.renditions().forEach(one -> renditions.add(new Rendition(one.segments(), null, one.isText())));
+                linked.renditions()
+                        .forEach(one -> renditions.add(
+                                new Rendition(one.segments(), null, one.isText(), one.initializations())));
                 others.addAll(linked.others());
                 notices.addAll(linked.notices());
                 listings.putAll(linked.listings());
@@ -73,6 +78,14 @@ final class HlsPackage {
         }
         return new Presentation(
                 texts, renditions, others, notices, listings, media.stream().allMatch(Playlist::isEnded));
+    }
+
+    private static Set<String> maps(Playlist media) {
+        return media.items().stream()
+                .filter(item -> item.line().tag().equals("EXT-X-MAP"))
+                .flatMap(item -> Stream.ofNullable(item.reference()))
+                .map(Reference::path)
+                .collect(Collectors.toSet());
     }
 
     static boolean isSubtitles(Playlist entry, String media) {

@@ -138,7 +138,7 @@ final class PackageFiles {
         return read;
     }
 
-    /** @param isPlayed whether it is known to be a segment of sound or video, unless it is named as subtitles are */
+    /** @param isPlayed whether it is known to be a segment of sound or video, or to initialise one, unless it is named as subtitles are */
     static Expected expected(Reference file, boolean isPlayed) {
         if (file.kind() == Kind.PLAYLIST) {
             return Expected.MANIFEST;

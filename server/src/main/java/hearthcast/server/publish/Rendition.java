@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grade null unless it is a rung that players choose among
  * @param isText whether its manifest says that it is neither sound nor video
+ * @param initializations the paths of its initialisation segments
  * @param spares those of its segments that start after their period's end, which players may ask for all the same
  */
-record Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText, Set<Segment> spares) {
-    Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText) {
-        this(segments, grade, isText, Set.of());
+record Rendition(
+        List<Segment> segments,
+        @Nullable Grade grade,
+        boolean isText,
+        Set<String> initializations,
+        Set<Segment> spares) {
+    Rendition(List<Segment> segments, @Nullable Grade grade, boolean isText, Set<String> initializations) {
+        this(segments, grade, isText, initializations, Set.of());
     }
 
     /**
