@@ -9,9 +9,12 @@
 **Fix.** A list of one file without a timeline adds nothing to its rendition if the file's first listing had the same ranges, or both have all of it, and the offsets differ. An ad that is shown twice has the same offset, and stays.
 Cutting the lists by time was not tried: Shaka's `duration` is nominal, so a segment could be lost.
 
-**Test.** `TemplatesTest.periodsThatEachListAllOfAFilePlayItOnceUnlessTheyBeginAlike`, seen to fail without the fix. Its last four rows guard what is really played again.
+Two neighbours are mended too. Those lists of subtitles have an `Initialization` range of no file, so from a folder the package was refused: the range is now of the list's only file, and the MPD says so.
+And a period that holds none of an indexed file's segments played all of them, as with a cue at 0, where the sound's index starts at 2^63-1: it now plays none if an earlier period had the file.
+
+**Tests.** `TemplatesTest.periodsThatEachListAllOfAFilePlayItOnceUnlessTheyBeginAlike`, seen to fail without the fix. Its last four rows guard what is really played again.
+`anInitializationThatNamesNoFileIsOfItsListsOnlyOne` and two rows of `periodsThatShareAnIndexedFileEachPlayTheirPartOfIt` show the neighbours.
 
 **Cost.** Such a title has to be published again, which makes a new edition. Others keep theirs.
 
-**Left.** The file is played in one piece, so an ad that is put between such periods under the same representation id comes after it. With both flags, Shaka's later lists of subtitles have ranges without a file, which this does not match.
-The tester once saw a cue at 0 repeat the sound; that file's index starts at 2^63-1, and ffprobe rejects it too.
+**Left.** The file is played in one piece, so an ad that is put between such periods under the same representation id comes after it. With both flags, Shaka's later lists of subtitles have segments' ranges without a file, and from a folder such a package is still refused.

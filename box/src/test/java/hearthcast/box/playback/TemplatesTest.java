@@ -71,6 +71,8 @@ class TemplatesTest extends PackageStage {
         "0+2000 6000+2000, 145",
         "4000+2000 0+8000, 312345",
         "0+8000 0+8000, 1234512345",
+        "0+8020 20000+2000, 12345",
+        "20000+2000 22000+2000, 12345",
         "2000+2000, 12345"
     })
     void periodsThatShareAnIndexedFileEachPlayTheirPartOfIt(String periods, String played) throws Exception {
@@ -110,7 +112,7 @@ class TemplatesTest extends PackageStage {
             String[] parts = period.split(":", 2);
             String urls = parts[1].equals("whole")
                     ? "<SegmentURL media='v.mp4'/>"
-                    : parts[1].replaceAll(".", "<SegmentURL mediaRange='$0-$0'/>");
+                    : parts[1].replaceAll("[0-9]", "<SegmentURL mediaRange='$0-$0'/>");
             String list =
                     "<SegmentList duration='1' presentationTimeOffset='%s'>%s</SegmentList>".formatted(parts[0], urls);
             all.append("<Period duration='PT2S'><AdaptationSet><Representation id='v'><BaseURL>v.mp4</BaseURL>")
@@ -119,6 +121,17 @@ class TemplatesTest extends PackageStage {
         }
 
         assertThat(playedOf(all.toString())).isEqualTo(played);
+    }
+
+    @Test
+    void anInitializationThatNamesNoFileIsOfItsListsOnlyOne() throws Exception {
+        write("s.mp4", "headtext");
+
+        assertThat(playedOf("""
+                <Period duration='PT2S'><AdaptationSet><Representation id='s'><SegmentList>
+                <Initialization range='0-3'/><SegmentURL media='s.mp4'/>
+                </SegmentList></Representation></AdaptationSet></Period>""")).isEqualTo("headtext");
+        assertThat(cluster.text("show/m.mpd")).contains("sourceURL=\"s.mp4\"");
     }
 
     private String playedOfOneFile(String periods, String index) throws Exception {

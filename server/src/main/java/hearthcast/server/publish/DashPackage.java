@@ -98,6 +98,7 @@ final class DashPackage {
             }
             Stream.concat(listed.stream().flatMap(segment -> Stream.ofNullable(segment.reference())), beside.stream())
                     .forEach(listings.computeIfAbsent(one.key(), _ -> new ArrayList<>())::add);
+            renamed |= one.impliesFile();
             renamed |= one.levels().stream()
                     .anyMatch(level -> Xml.children(level, "BaseURL").size() > 1);
         }
@@ -135,6 +136,9 @@ final class DashPackage {
             return all;
         }
         List<Segment> within = index == null ? List.of() : inPeriod(one, index);
+        if (within.isEmpty() && listedLast.containsKey(fileOf(one))) {
+            return List.of();
+        }
         List<Segment> part = within.isEmpty() ? all : within;
         String last = listedLast.put(fileOf(one), bytesOf(part.getLast()));
         return bytesOf(part.getFirst()).equals(last) ? part.subList(1, part.size()) : part;

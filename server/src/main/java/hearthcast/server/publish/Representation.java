@@ -531,9 +531,23 @@ final class Representation {
     }
 
     Address address(Element element, String url, String range) {
+        String uri = element.getAttribute(url).strip();
         return new Address(
-                Urls.join(base, element.getAttribute(url).strip()),
+                Urls.join(base, uri.isEmpty() ? impliedFile() : uri),
                 element.getAttribute(range).strip());
+    }
+
+    /** Whether its initialisation is a range of a file that only its one SegmentURL names, as in Shaka's subtitles. */
+    boolean impliesFile() {
+        return !impliedFile().isEmpty();
+    }
+
+    private String impliedFile() {
+        boolean namesNoFile = base.isEmpty()
+                && inherited("Initialization").stream()
+                        .anyMatch(one -> one.hasAttribute("range") && !one.hasAttribute("sourceURL"));
+        List<Element> urls = namesNoFile ? inherited("SegmentURL") : List.of();
+        return urls.size() == 1 ? urls.getFirst().getAttribute("media").strip() : "";
     }
 
     BadInput bad(String cause) {
