@@ -49,6 +49,16 @@ final class DiskWatch {
         }
     }
 
+    /** The same for a listing of a title's folders. */
+    <T> T list(Reading<T> listing) throws IOException {
+        readingSinceNs.put(Thread.currentThread(), clockNs.getAsLong());
+        try {
+            return listing.run();
+        } finally {
+            readingSinceNs.remove(Thread.currentThread());
+        }
+    }
+
     void write(Writing writing) throws IOException {
         long startNs = clockNs.getAsLong();
         if (writingSinceNs.putIfAbsent(Thread.currentThread(), startNs) != null) {

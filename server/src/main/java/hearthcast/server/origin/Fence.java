@@ -108,7 +108,7 @@ final class Fence {
     }
 
     Word word(int title, int origins) throws IOException {
-        return new Word(term(title), vouches(title), origins, store.newest(title));
+        return new Word(term(title), vouches(title), origins, store.disk().list(() -> store.newest(title)));
     }
 
     private void onStored(List<Segment> segments, int term) throws IOException {

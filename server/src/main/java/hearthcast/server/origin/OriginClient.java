@@ -60,9 +60,6 @@ public final class OriginClient implements AutoCloseable {
     /** A call is taken from an origin whose write has taken this long, if another can have it. */
     private static final Duration HUNG_WRITE = Duration.ofSeconds(2);
 
-    /** A disk is to blame only if another's is so many times quicker. Under load, all are slow. */
-    private static final int QUICKER = 4;
-
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int TITLES_PER_CALL = 200;
     private static final int MAX_SEGMENTS_PER_UPLOAD = 256;
@@ -170,8 +167,8 @@ public final class OriginClient implements AutoCloseable {
     /** Empty unless every origin of the cluster answers and vouches. */
     private List<Fence.Word> wordOfAll(String method, String path) throws IOException {
         try {
-            List<Fence.Word> words =
-                    onEach(origin -> Json.MAPPER.readValue(call(origin, method, path, new byte[0]), Fence.Word.class));
+            List<Fence.Word> words = onEachUnstuck(
+                    origin -> Json.MAPPER.readValue(call(origin, method, path, new byte[0]), Fence.Word.class));
             return words.stream().allMatch(word -> word.vouches() && word.origins() == words.size())
                     ? words
                     : List.of();
@@ -340,7 +337,8 @@ public final class OriginClient implements AutoCloseable {
 
     /** The key of the newest segment on each of a title's tracks, by track. */
     public Map<Integer, Long> newest(int title) throws IOException {
-        return byTrack(onEach("GET", OriginRoutes.NEWEST + "?title=" + title, new byte[0]).stream()
+        String path = OriginRoutes.NEWEST + "?title=" + title;
+        return byTrack(onEachUnstuck(origin -> call(origin, "GET", path, new byte[0])).stream()
                 .flatMap(json -> Arrays.stream(Json.MAPPER.readValue(json, Long[].class))));
     }
 
@@ -350,7 +348,7 @@ public final class OriginClient implements AutoCloseable {
 
     /** Null if no origin in reach holds it. */
     public @Nullable Segment read(long key) throws IOException {
-        return onEach(origin -> OtherOrigins.copies(watch, origin, List.of(key))).stream()
+        return onEachUnstuck(origin -> OtherOrigins.copies(watch, origin, List.of(key))).stream()
                 .flatMap(List::stream)
                 .findFirst()
                 .orElse(null);
@@ -364,6 +362,7 @@ public final class OriginClient implements AutoCloseable {
         long startNs = System.nanoTime();
         onEach(
                 origin -> call(origin, "DELETE", OriginRoutes.SEGMENTS + query, new byte[0]),
+                _ -> true,
                 origin -> lags(origin, SLOW_WRITE, startNs));
     }
 
@@ -412,7 +411,7 @@ public final class OriginClient implements AutoCloseable {
         return writeMs > most.toMillis()
                 && watch.standings().entrySet().stream()
                         .anyMatch(other -> !hadJustFailed(other.getKey(), startNs)
-                                && other.getValue().writeMs() * QUICKER < writeMs);
+                                && other.getValue().writeMs() * OriginWatch.QUICKER < writeMs);
     }
 
     private boolean hadJustFailed(Server origin, long startNs) {
@@ -453,14 +452,22 @@ public final class OriginClient implements AutoCloseable {
     }
 
     private <T> List<T> onEach(Call<T> call) throws IOException {
-        return onEach(call, _ -> false);
+        return onEach(call, _ -> true, _ -> false);
+    }
+
+    /** For what a live channel waits on: an origin whose disk is stuck counts as one that is down. */
+    private <T> List<T> onEachUnstuck(Call<T> call) throws IOException {
+        return onEach(call, origin -> !watch.isStuck(origin), watch::isStuck);
     }
 
     /** Asks all at once, and returns the answers of those that gave one. */
-    private <T> List<T> onEach(Call<T> call, Predicate<Server> isLeftToRun) throws IOException {
+    private <T> List<T> onEach(Call<T> call, Predicate<Server> isAsked, Predicate<Server> isLeftToRun)
+            throws IOException {
         return onceStarted(() -> {
             Map<Server, FutureTask<T>> calls = new LinkedHashMap<>();
-            candidates().forEach(origin -> calls.put(origin, new FutureTask<>(() -> call.on(origin))));
+            candidates().stream()
+                    .filter(isAsked)
+                    .forEach(origin -> calls.put(origin, new FutureTask<>(() -> call.on(origin))));
             calls.values().forEach(Thread::startVirtualThread);
             List<T> answers = new ArrayList<>();
             List<Exception> failures = new ArrayList<>();

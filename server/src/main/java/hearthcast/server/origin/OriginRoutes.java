@@ -306,7 +306,7 @@ final class OriginRoutes {
     }
 
     private AdminReply newest(AdminRequest request) throws IOException {
-        return AdminReply.json(store.newest(Arguments.title(request)));
+        return AdminReply.json(disk.list(() -> store.newest(Arguments.title(request))));
     }
 
     private AdminReply word(AdminRequest request) throws IOException {
@@ -328,7 +328,7 @@ final class OriginRoutes {
         List<Segment> found = new ArrayList<>();
         long bytes = 0;
         for (long key : request.json(long[].class)) {
-            Segment segment = store.read(key);
+            Segment segment = disk.<@Nullable Segment>read(() -> store.read(key));
             if (segment != null) {
                 found.add(segment);
                 bytes += SegmentCodec.bytes(segment);

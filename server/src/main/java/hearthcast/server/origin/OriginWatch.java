@@ -32,6 +32,9 @@ final class OriginWatch implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
+    /** A disk is to blame only if another's is so many times quicker. Under load, all are slow. */
+    static final int QUICKER = 4;
+
     /** Under the 30 s that a listener gives a request to arrive. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
 
@@ -105,6 +108,16 @@ final class OriginWatch implements AutoCloseable {
     boolean isDown(Server origin) {
         Long round = silentIn.get(origin);
         return round != null && answeringSince.values().stream().anyMatch(since -> since <= round);
+    }
+
+    /** Whether it says that its disk has stopped answering, while another's is well. */
+    boolean isStuck(Server origin) {
+        Standing own = standings.get(origin);
+        return own != null
+                && own.stuck()
+                && standings().values().stream()
+                        .anyMatch(other ->
+                                !other.stuck() && other.writeMs() * QUICKER < DiskWatch.LONGEST_WRITE.toMillis());
     }
 
     /** How long its disk took for a write, at its last probe. Zero if that is not known. */

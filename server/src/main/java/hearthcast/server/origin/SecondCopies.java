@@ -102,6 +102,9 @@ final class SecondCopies implements AutoCloseable {
     private void look(int title, List<Segment> segments, boolean isLast) {
         Map<Server, Set<Long>> stocks = new HashMap<>();
         for (Server origin : watch.reachable()) {
+            if (watch.isStuck(origin)) {
+                continue;
+            }
             try {
                 stocks.put(origin, new HashSet<>(OtherOrigins.stock(watch, origin, title, "")));
             } catch (IOException | BadInput _) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -160,7 +161,6 @@ class HungOriginTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a question to all origins waits for each", withExceptions = AssertionError.class)
     void aStandbysClaimDoesNotWaitForADiskThatHangs(@TempDir Path folder) throws Exception {
         try (TwoOrigins cluster = new TwoOrigins(folder)) {
             int id = cluster.control.begin("tv", "", false);
@@ -168,6 +168,87 @@ class HungOriginTest {
             try (OriginClient standby = OriginClient.open(cluster.dir);
                     var _ = hang(cluster.data(0, "segments/terms/" + id))) {
                 assertTimeout(BEFORE_THE_CALL_ENDS, () -> standby.claim(id));
+            }
+        }
+    }
+
+    @Test
+    void questionsPassOverADiskThatHangsInAListingAndNoClaimIsGranted(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                OriginClient standby = OriginClient.open(cluster.dir)) {
+            int id = cluster.control.begin("tv", "", false);
+            long index = SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0);
+            standby.put(List.of(cluster.sign(index)));
+
+            try (var _ = hang(cluster.file(0, SegmentKey.of(id, TrackLayout.FIRST_MEDIA_TRACK, 0))
+                    .getParent())) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> {
+                    assertThat(standby.newest(id)).containsValue(index);
+                    assertThat(standby.newest(id)).containsValue(index);
+                    assertThat(standby.claim(id)).isNull();
+                });
+            }
+        }
+    }
+
+    @Test
+    void neitherAReadNorAPublishersLastLookWaitsForADiskThatHangs(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder)) {
+            int id = cluster.control.begin("tv", "", false);
+            long key = SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0);
+
+            try (var _ = hang(cluster.file(0, key));
+                    var _ = hang(cluster.file(0, SegmentKey.of(id, TrackLayout.FIRST_MEDIA_TRACK, 0))
+                            .getParent())) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> {
+                    try (OriginClient publisher = OriginClient.open(cluster.dir)) {
+                        publisher.putUnlisted(List.of(cluster.sign(key)));
+                        assertThat(publisher.read(key)).isNotNull();
+                    }
+                });
+            }
+        }
+    }
+
+    @Test
+    void aClaimWaitsForADiskThatIsOnlySlow(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                OriginClient standby = OriginClient.open(cluster.dir);
+                ExecutorService caller = Executors.newSingleThreadExecutor()) {
+            int id = cluster.control.begin("tv", "", false);
+            var index = List.of(cluster.sign(SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0)));
+            standby.putAt(cluster.origin(0).name(), index);
+            standby.putAt(cluster.origin(1).name(), index);
+
+            Future<Claim> claim;
+            try (var _ = hang(cluster.data(0, "segments/terms/" + id))) {
+                claim = caller.submit(() -> standby.claim(id));
+                Thread.sleep(3_500); // An upload would have left it by now.
+            }
+
+            assertThat(claim.get()).isNotNull();
+        }
+    }
+
+    @Test
+    void theOnlyOriginInReachIsAskedThoughItsDiskIsStuck(@TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ExecutorService caller = Executors.newSingleThreadExecutor()) {
+            int id = cluster.control.begin("tv", "", false);
+            long key = SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0);
+            cluster.stop(1);
+
+            try (OriginClient publisher = OriginClient.open(cluster.dir)) {
+                publisher.put(List.of(cluster.sign(key)));
+                try (var _ = hang(cluster.data(0, "segments/terms/" + id))) {
+                    var _ = caller.submit(() -> publisher.claim(id));
+                    cluster.awaitProblem(0, "has not returned");
+
+                    try (OriginClient standby = OriginClient.open(cluster.dir)) {
+                        assertThat(standby.allAnswer()).isFalse(); // It has had its first probes.
+                        assertThat(standby.newest(id)).containsValue(key);
+                    }
+                }
             }
         }
     }
