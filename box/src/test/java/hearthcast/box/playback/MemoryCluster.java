@@ -72,6 +72,9 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     /** Hears of each edition that is written to, and throws if the cluster is to refuse that. */
     public volatile Guard guard = _ -> {};
 
+    /** Runs whenever a publisher asks what is stored. */
+    public volatile Runnable onStock = () -> {};
+
     public interface Guard {
         void check(int edition) throws IOException;
     }
@@ -184,6 +187,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     @Override
     public Set<Long> stock(int title) {
+        onStock.run();
         return stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0)).keySet().stream()
                 .filter(key -> read(key) != null)
                 .collect(Collectors.toSet());

@@ -345,7 +345,9 @@ public final class LiveStream {
     private void flush(Destination destination, long nowMs) throws IOException {
         int id = listing().title().id();
         if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(source.segmentMs())) {
+            long askedMs = env.calendar().millis();
             Long newest = destination.newest(id).get(TrackLayout.INDEX_TRACK);
+            nowMs += Math.max(0, env.calendar().millis() - askedMs); // Or the wait would pass for the next silence.
             if (newest != null && SegmentKey.sequence(newest) >= offeredIndexes) {
                 throw new Superseded();
             }
