@@ -19,7 +19,7 @@ The publisher's progress lines were even, so the rest seems to lie between the o
 `aTrimDoesNotWaitForADiskThatHangsInAListing` and `anUploadLeavesADiskThatHangsWhileTheTermIsConfirmed` were seen to fail first.
 Writing a term's file is watched too. That has no test, since a named pipe cannot hang it.
 
-**Left.** Two calls still wait 25 s, and their tests are expected to fail. No fix was tried.
+**Left.** Two calls still waited 25 s. The first still does, and its test is expected to fail; the second is fixed in [`hung_disk_stops_takeover`](hung_disk_stops_takeover.md).
 
 - An upload, if the disk first hangs within those 5 s: `anUploadReturnsToAnOriginThatFailedJustBeforeTheOtherHung`. The same rule lets a slow write finish while the other origin refuses everything. If it lapsed during a call, a write of over 5 s would be broken off every time.
 - A standby's questions to all origins: `aStandbysClaimDoesNotWaitForADiskThatHangs`. A claim needs every origin's word, so giving up sooner would cost a new edition whenever a disk is only slow.

@@ -109,7 +109,7 @@ class HungOriginTest {
             int id = cluster.control.begin("tv", "", false);
             long key = SegmentKey.of(id, TrackLayout.FIRST_MEDIA_TRACK, 0);
             try (OriginClient publisher = OriginClient.open(cluster.dir)) {
-                publisher.put(List.of(cluster.sign(SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0))));
+                putAtBoth(cluster, publisher, SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0));
             }
             cluster.stop(0);
             cluster.start(0);
@@ -178,7 +178,7 @@ class HungOriginTest {
                 OriginClient standby = OriginClient.open(cluster.dir)) {
             int id = cluster.control.begin("tv", "", false);
             long index = SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0);
-            standby.put(List.of(cluster.sign(index)));
+            putAtBoth(cluster, standby, index);
 
             try (var _ = hang(cluster.file(0, SegmentKey.of(id, TrackLayout.FIRST_MEDIA_TRACK, 0))
                     .getParent())) {
@@ -216,9 +216,7 @@ class HungOriginTest {
                 OriginClient standby = OriginClient.open(cluster.dir);
                 ExecutorService caller = Executors.newSingleThreadExecutor()) {
             int id = cluster.control.begin("tv", "", false);
-            var index = List.of(cluster.sign(SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0)));
-            standby.putAt(cluster.origin(0).name(), index);
-            standby.putAt(cluster.origin(1).name(), index);
+            putAtBoth(cluster, standby, SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0));
 
             Future<Claim> claim;
             try (var _ = hang(cluster.data(0, "segments/terms/" + id))) {
@@ -251,6 +249,13 @@ class HungOriginTest {
                 }
             }
         }
+    }
+
+    /** An origin that has just started may not have heard the other yet, and then passes nothing on. */
+    private static void putAtBoth(TwoOrigins cluster, OriginClient publisher, long key) throws Exception {
+        publisher.put(List.of(cluster.sign(key)));
+        publisher.putAt(cluster.origin(0).name(), List.of(cluster.sign(key)));
+        publisher.putAt(cluster.origin(1).name(), List.of(cluster.sign(key)));
     }
 
     /** Whoever opens the file waits until this is closed. */
