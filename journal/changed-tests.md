@@ -165,3 +165,13 @@ The changes from 46c8aef0 to 3f83e226 were read by a model tester of the operato
 | `RecallTest.aLoweredCapHoldsThroughARestoreWhileTheOnlyServer...` | As strict | The absent server returns before the old assertion, but control must first give no listing for 10 s. The origin's cap is not read during that wait. |
 | `SourceBytesTest.anErrorTextIsNoKey` | Stricter, with other input | It gained two texts. Its key now names the identity format, where it named none. |
 | `OriginUploadsTest`, `HttpSourceTest`, `KeyChangesTest.keyed` | As strict | Set-up only. |
+
+Those after 3f83e226 were read by models that wrote none of them.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `ShownMpdTest.aHoleThatAnOutageLeavesLiesBetweenPeriods`, never released | **Replaced** | It was expected to fail, and asked for [a remedy that was the wrong one](bugs/players_freeze_after_outage.md). Its successors left out its input, a window that has jumped, so `aWindowThatHasJumpedEndsTheOutage` was added. None runs a player. |
+| `ShownMpdTest.anEndedChannelThatCountedFrom1970...` | As strict | The true length is due 3 s later, after the closing MPD. Its update period of 0.5 s keeps the other times; a publisher writes 1 s or more. |
+| `LiveAdsTest.aMapKeepsItsOwnKeyAfterARestart` | As strict | The same check, 20 s later, since the old run is now kept for a while. The playlist during that time is not checked. |
+| `HungOriginTest.anUploadLeavesADiskThatHangsWhileTheTermIsConfirmed`, never released | As strict | It failed once, probably because its index had not reached the second origin. The index is now stored at both. Its fault, limit and assertions are the same. |
+| `InitializationTest`, `TemplatesTest`, `MemoryCluster` | As strict | More rows and assertions, and set-up. |

@@ -202,6 +202,18 @@ class ShownMpdTest {
     }
 
     @Test
+    void aWindowThatHasJumpedEndsTheOutage() {
+        window = " timeShiftBufferDepth=\"PT20S\"";
+        Contents last = contents(0, 0, new Period(0, "a", 0, 38));
+        textAt(38, last);
+        String still = textAt(80, last);
+        Contents jumped = contents(0, 0, new Period(0, "a", 76, 96, -76));
+
+        assertThat(textAt(95, contents(0, 0, new Period(0, "a", 0, 40)))).isEqualTo(still);
+        assertThat(textAt(96, jumped)).isEqualTo(jumped.document(PATH).text());
+    }
+
+    @Test
     void aChannelThatStaysBehindAfterAnOutageIsSentAsPublishedOnceItHasRunForHalfAWindow() {
         window = " timeShiftBufferDepth=\"PT20S\"";
         Contents last = contents(0, 0, new Period(0, "a", 0, 38));
