@@ -175,3 +175,8 @@ Those after 3f83e226 were read by models that wrote none of them.
 | `LiveAdsTest.aMapKeepsItsOwnKeyAfterARestart` | As strict | The same check, 20 s later, since the old run is now kept for a while. The playlist during that time is not checked. |
 | `HungOriginTest.anUploadLeavesADiskThatHangsWhileTheTermIsConfirmed`, never released | As strict | It failed once, probably because its index had not reached the second origin. The index is now stored at both. Its fault, limit and assertions are the same. |
 | `InitializationTest`, `TemplatesTest`, `MemoryCluster` | As strict | More rows and assertions, and set-up. |
+
+| Adapted case | Verdict | Reason |
+|---|---|---|
+| library_misses_second_init | Stricter | It reads every file that `SaveTrack` now writes, and demands exactly the film's pictures and the logo's. The original reads only the first, and so still breaks. |
+| repeated_close_loses_credit, a third copy | As strict, if all four forms are run | Its last check is the original's. Only one form keeps a real crash, and only another surely reaches the repeated close unrefused. |

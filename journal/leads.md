@@ -199,3 +199,18 @@ From model testers of clients' records under faults, and of clients and publishi
 
 The records of seeds 2301 to 2303, at loads of 130 to 440, had no wrong bytes in 13,433 fetches, no excess in 24,982 leases, none of 24,800 receipts lost or doubled, and the cap held in 47,364 windows.
 69 of 11,045 library requests ended up to 0.5 s late, which cannot be judged at that load.
+
+## At 3f83e226 and on the fixes since
+
+From eight model testers: of publishing, live channels, the core, the operator's tools and upgrades, and three of the fixes. All are from reading unless they say otherwise.
+
+- **Seen once:** with an origin's disk hung, a standby on another encoder took over in a new edition, and two listed segments got 404. They may have been gaps. Another standby that took over late turned five listed segments into gaps.
+- **Seen once:** ffmpeg 5.1 got no frame from live DASH, from the earlier box too. It played for another model.
+- A viewer who returns to a channel that has stayed behind may get an MPD that is minutes old, since `Standstill` advances only on requests.
+- `mayEnd` waits 1 s, so one paused control replica may let a late end through.
+- In a cluster of two or more, a starting origin says "missing" for up to 4 s. Restarting all with a large store may refuse early; 1,500 segments did not.
+- `Search.listShards` lists four of a region's shards, so a larger region with several drains may miss boxes.
+- `Recall` counts emptied servers as having answered when it judges whether a restore is blind. Two purges of one title at once share a note.
+- A box of 3c44df0 writes `usage` only at its tenth review or a clean stop. If it is killed before that and upgraded under `--monthly-gb`, it may upload nothing until the next month.
+- **Seen:** the README's `sim` prints `receipts_expired=8`, while the promise of credit holds. Not traced.
+- Key hosts that alternate at random may make `publish` refuse an unchanged package. Fetched ASS subtitles that open with a comment are **seen** to be refused, since [the check for error texts](bugs/error_text_as_subtitles_or_key.md).

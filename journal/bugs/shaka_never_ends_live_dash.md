@@ -22,3 +22,5 @@ On a cluster, with Chromium, all 18 Shaka Players and 20 dash.js players that we
 dash.js may then [stand at the end](dashjs_tuning_in_during_outage_freezes.md), as it may if it tunes in while the end is held back.
 
 **Left.** By reading, a Shaka Player that misses the first step, as when its box restarts across it, still buffers at the end.
+
+**A regression.** A dash.js that tunes in during the first step [does hang](dashjs_tuning_in_at_end_hangs.md).

@@ -207,10 +207,16 @@ class ShownMpdTest {
         Contents last = contents(0, 0, new Period(0, "a", 0, 38));
         textAt(38, last);
         String still = textAt(80, last);
-        Contents jumped = contents(0, 0, new Period(0, "a", 76, 96, -76));
-
         assertThat(textAt(95, contents(0, 0, new Period(0, "a", 0, 40)))).isEqualTo(still);
-        assertThat(textAt(96, jumped)).isEqualTo(jumped.document(PATH).text());
+
+        // The period keeps its start and its offset, so its segments lie 76 s into it.
+        Contents later = contents(0, 0, new Period(0, "a", 76, 96, -76));
+        String jumped = later.document(PATH).text().replace("Offset=\"76\"", "Offset=\"0\"");
+        TitleIndex index =
+                new TitleIndex(PATH, Map.of(PATH, jumped), later.index().files(), List.of());
+
+        assertThat(textAt(96, new Contents(SegmentKey.of(0, 0, indexes++), index, 0)))
+                .isEqualTo(jumped);
     }
 
     @Test
@@ -269,6 +275,16 @@ class ShownMpdTest {
         assertThat(textAt(105, both.getLast()))
                 .isEqualTo(textAt(119, both.getLast()))
                 .isEqualTo(both.getLast().document(PATH).text());
+    }
+
+    @Test
+    @ExpectedToFail(value = "its request looks like a watcher's reload", withExceptions = AssertionError.class)
+    void aPlayerThatTunesInWhileOthersAreToldOfTheEndGetsTheStaticMpd() {
+        List<Contents> both = runningAndEndedFrom1970();
+        textAt(100, both.getFirst());
+        textAt(102, both.getLast());
+
+        assertThat(textAt(103, both.getLast())).contains("static");
     }
 
     @Test

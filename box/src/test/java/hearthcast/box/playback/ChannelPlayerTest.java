@@ -283,6 +283,20 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an edition that is not listed cannot be asked for its end",
+            withExceptions = AssertionError.class)
+    void theNextProgrammeIsWholeThoughTheLastWasUnpublished() throws Exception {
+        goOnAir();
+        int last = cluster.titles.get("tv").id();
+        cluster.text("tv/" + lastUri("top.m3u8"));
+        endAndBeginNext();
+        cluster.editions.remove(last);
+
+        assertThat(cluster.text("tv/" + lastUri("top.m3u8"))).contains("MEDIA-SEQUENCE:0\n", "300-0.m4s");
+    }
+
+    @Test
     void aViewerWhoTunesInAfterATakeoverLeavesOthersTheirNumbers() throws Exception {
         goOnAir();
         String rung = "tv/" + lastUri("top.m3u8");

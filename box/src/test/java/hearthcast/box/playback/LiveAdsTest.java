@@ -144,6 +144,19 @@ class LiveAdsTest extends CdnStage {
         assertThat(playlist("v.m3u8")).containsAnyOf(newest, "PROGRAM-DATE-TIME");
     }
 
+    @Test
+    @ExpectedToFail(value = "old segments are kept only if one was missed", withExceptions = AssertionError.class)
+    void anUndatedPlaylistKeepsASegmentInCommonThroughAStallOfOneWindow() throws Exception {
+        cdn.script = ask -> plain(ask, 0);
+        start("/v.m3u8");
+        run(4);
+        String newest = playlist("v.m3u8").lines().toList().getLast();
+        nowMs += 2000L * WINDOW - 1000;
+        run(2);
+
+        assertThat(playlist("v.m3u8")).containsAnyOf(newest, "PROGRAM-DATE-TIME");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {20, 45, 200})
     void picturesAndSoundKeepTheirNumbersThroughAnOutageAndThenSlideAgain(int outageS) throws Exception {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live sources behind the habits of CDNs and ad servers. */
 class LiveCdnTest extends CdnStage {
@@ -288,6 +290,25 @@ class LiveCdnTest extends CdnStage {
         run(12);
 
         assertThat(track(0)).noneMatch(segment -> segment.contains("Try again later"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "live, a map without a media extension may be anything",
+            withExceptions = AssertionError.class)
+    void anErrorTextIsNoInitialization() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" -> ok(window(0, WINDOW, "#EXT-X-MAP:URI=\"init\"\n", n -> "s-" + n + ".m4s"));
+            case "init" -> ok(nowMs < START_MS + 6000 ? "Try again later" : media("head"));
+            default -> segment(ask);
+        };
+        start("/v.m3u8");
+        run(30);
+
+        assertThat(playlist("v.m3u8")).contains("URI=\"init");
+        assertThat(index().files().values().stream().flatMap(List::stream))
+                .map(piece -> piece.inline() != null ? piece.inline() : cluster.stored.get(piece.key(0)))
+                .noneMatch(bytes -> bytes != null && new String(bytes, UTF_8).contains("Try again later"));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.Initialization;
 import hearthcast.client.hls.PlayingOrder;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.publish.Edition;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An on-demand MPD's templates lead to the right segments. */
 class TemplatesTest extends PackageStage {
@@ -132,6 +134,43 @@ class TemplatesTest extends PackageStage {
                 <Initialization range='0-3'/><SegmentURL media='s.mp4'/>
                 </SegmentList></Representation></AdaptationSet></Period>""")).isEqualTo("headtext");
         assertThat(cluster.text("show/m.mpd")).contains("sourceURL=\"s.mp4\"");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a range that names no file is read from the MPD itself",
+            withExceptions = AssertionError.class)
+    void noPartOfTheMpdIsPublishedAsASegment() throws Exception {
+        String text = mpd("""
+                <Period duration='PT2S'><AdaptationSet contentType='text'><Representation id='s'><SegmentList duration='1'>
+                <SegmentURL media='s.mp4'/><SegmentURL mediaRange='0-11'/>
+                </SegmentList></Representation></AdaptationSet></Period>""");
+        cdn.script = ask -> ok(ask.name().equals("m.mpd") ? text : media("subtitles"));
+
+        Title title = publish(edition("/m.mpd"));
+
+        assertThat(PlayingOrder.of(title, 2, cluster.stored::get))
+                .noneMatch(key -> new String(cluster.stored.get(key), StandardCharsets.UTF_8).contains("<MPD>"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a name is matched with a number of any width", withExceptions = AssertionError.class)
+    void aRepresentationWhoseIdBeginsWithAnothersHasItsOwnInitialization() throws Exception {
+        for (String id : List.of("1", "10")) {
+            write("i" + id + ".m4s", "head " + id);
+            write("s" + id + "00001.m4s", "part " + id);
+        }
+        Title title = publish(new Edition(write("m.mpd", mpd("""
+                <Period duration='PT2S'><AdaptationSet>
+                <SegmentTemplate duration='2' initialization='i$RepresentationID$.m4s' media='s$RepresentationID$$Number%05d$.m4s'/>
+                <Representation id='1' bandwidth='1000'/><Representation id='10' bandwidth='2000'/>
+                </AdaptationSet></Period>"""))));
+
+        assertThat(List.of(
+                        Initialization.of(title, 2, cluster.stored::get),
+                        Initialization.of(title, 3, cluster.stored::get)))
+                .map(bytes -> new String(bytes, StandardCharsets.UTF_8))
+                .containsExactlyInAnyOrder("head 1", "head 10");
     }
 
     private String playedOfOneFile(String periods, String index) throws Exception {
