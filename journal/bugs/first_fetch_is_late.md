@@ -14,3 +14,6 @@ On that machine some answers were late all the same, from waiting for a processo
 **Cost.** That work has moved into `connect` and a box's start.
 
 **Test.** `FirstUseTest` looks at what a new process has loaded before its first request.
+
+**Still open.** The case broke in both of its last runs, at loads of 138 and 30: first fetches with 50 ms computed for 52 and 55 ms, and ended after 62 and 63. So it does not take a slower processor.
+No further fix was tried; running a whole fetch in memory before `connect` returns may do. A copy with shorter deadlines too, `tools/known-issues/cases/first_fetch_is_late.py`, is expected to fail. On an idle machine it did, and its control held.
