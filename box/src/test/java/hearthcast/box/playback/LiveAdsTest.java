@@ -151,7 +151,7 @@ class LiveAdsTest extends CdnStage {
         start("/v.m3u8");
         run(4);
         String newest = playlist("v.m3u8").lines().toList().getLast();
-        nowMs += 2000L * WINDOW - 1000;
+        nowMs = START_MS + 3000 + 2000L * WINDOW;
         run(2);
 
         assertThat(playlist("v.m3u8")).containsAnyOf(newest, "PROGRAM-DATE-TIME");
