@@ -1,6 +1,7 @@
 package hearthcast.box;
 
 import hearthcast.box.gateway.GatewaySettings;
+import hearthcast.client.enrolment.DeviceToken;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -20,4 +21,17 @@ public record BoxSettings(
         long listen,
         @Nullable GatewaySettings gateway,
         @Nullable InetSocketAddress metrics,
-        Household household) {}
+        Household household,
+        @Nullable DeviceToken token) {
+    /** For a box that enrols with the join file's shared token. */
+    public BoxSettings(
+            Path joinFile,
+            Path dataDir,
+            @Nullable String region,
+            long listen,
+            @Nullable GatewaySettings gateway,
+            @Nullable InetSocketAddress metrics,
+            Household household) {
+        this(joinFile, dataDir, region, listen, gateway, metrics, household, null);
+    }
+}

@@ -67,7 +67,7 @@ public final class Trust {
         return ring(kind).inUse;
     }
 
-    List<byte[]> authorities() {
+    public List<byte[]> authorities() {
         return accepted(KeyKind.CERTIFICATE).stream().map(Numbered::bytes).toList();
     }
 

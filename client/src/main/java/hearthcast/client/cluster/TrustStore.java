@@ -96,7 +96,7 @@ public final class TrustStore {
         }
     }
 
-    synchronized void onChange(Runnable listener) {
+    public synchronized void onChange(Runnable listener) {
         listeners.add(listener);
     }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
@@ -21,7 +22,8 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  * @param masters the master key of each epoch that is accepted
  * @param epoch the one in which new credentials are made
  * @param changeOverS the time over which homes spread their moves to it
- * @param revoked in the order in which they were
+ * @param revoked in the order in which they were. A negative one stands for an id that has only <em>ended</em>, since its token was
+ *     used again. In one list, both kinds reach every server and come through a restore alike.
  * @param retired oldest first
  */
 public record AdmissionKeys(
@@ -33,6 +35,9 @@ public record AdmissionKeys(
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RetiredKey> retired) {
+    /** With the most that can be revoked, the settings still fit one entry of control's log. */
+    private static final int MOST_ENDED = 25_000;
+
     public AdmissionKeys {
         masters = Map.copyOf(masters);
         revoked = Collections.unmodifiableSet(new LinkedHashSet<>(revoked));
@@ -51,12 +56,32 @@ public record AdmissionKeys(
         return new AdmissionKeys(masters, epoch, changeOverS, homes, enrolmentTokenHash, retired);
     }
 
-    /** For the ledger alone: it also accepts the retired keys. */
+    /** The earliest make room. Their keys then work again until they are retired, but control renews none. */
+    public AdmissionKeys withEnded(List<Long> ids) {
+        Set<Long> all = new LinkedHashSet<>(revoked);
+        ids.forEach(id -> all.add(-id));
+        ended().limit(Math.max(0, ended().count() + ids.size() - MOST_ENDED)).forEach(id -> all.remove(-id));
+        return withRevoked(all);
+    }
+
+    public boolean hasEnded(long id) {
+        return revoked.contains(-id);
+    }
+
+    public Stream<Long> ended() {
+        return revoked.stream().filter(id -> id < 0).map(id -> -id);
+    }
+
+    public Stream<Long> revokedByOperator() {
+        return revoked.stream().filter(id -> id >= 0);
+    }
+
+    /** For the ledger alone: it also accepts the retired keys, and the last receipts of ids that have ended. */
     public Keyring receiptKeyring() {
         Map<Integer, Key> all = new HashMap<>();
         retired.forEach(key -> all.put(key.epoch(), key.master()));
         all.putAll(masters);
-        return new Keyring(all, epoch, revoked);
+        return new Keyring(all, epoch, revokedByOperator().collect(Collectors.toSet()));
     }
 
     /** The keys of whichever has got further in rotating and retiring, and the revocations of both. */
@@ -88,7 +113,10 @@ public record AdmissionKeys(
 
     /** So many of those that were revoked last. */
     List<Long> lastRevoked(int most) {
-        return revoked.stream().skip(Math.max(0, revoked.size() - most)).toList();
+        return revoked.stream()
+                .skip(Math.max(0, revoked.size() - most))
+                .map(Math::abs)
+                .toList();
     }
 
     /** Changes with the set of revoked homes. */
@@ -97,7 +125,7 @@ public record AdmissionKeys(
     }
 
     public Keyring keyring() {
-        return new Keyring(masters, epoch, revoked);
+        return new Keyring(masters, epoch, revoked.stream().map(Math::abs).collect(Collectors.toSet()));
     }
 
     public int nextEpoch() {

@@ -1,8 +1,10 @@
 package hearthcast.client.directory;
 
+import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.protocol.auth.Key;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,13 +27,18 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                     .number(track.segments())
                     .number(track.lower() - (long) Track.NONE)
                     .number(track.largestBytes())
-                    .flag(track.lowerUnproven());
+                    .flag(track.lowerUnproven())
+                    .number(track.partMs());
         }
         out.flag(title.live())
                 .number(title.announcedViewers())
                 .number(title.nonce().high())
                 .number(title.nonce().low())
                 .number(title.programme());
+        Embargo embargo = title.embargo();
+        out.number(embargo.untilMs())
+                .number(embargo.key().k0())
+                .number(embargo.key().k1());
         out.flag(isReplaced).text(fallback).number(predecessors.size());
         predecessors.forEach(out::number);
         return out.toBytes();
@@ -51,7 +58,8 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                         in.integer(),
                         in.integer() + Track.NONE,
                         in.integer(),
-                        in.flag());
+                        in.flag(),
+                        in.integer());
             }
             Title title = new Title(
                     id,
@@ -61,7 +69,8 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                     popularity,
                     in.integer(),
                     new Nonce(in.number(), in.number()),
-                    in.number());
+                    in.number(),
+                    new Embargo(in.number(), new Key(in.number(), in.number())));
             boolean isReplaced = in.flag();
             String fallback = in.text();
             List<Integer> predecessors = new ArrayList<>(0);

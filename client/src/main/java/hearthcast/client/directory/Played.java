@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
+import hearthcast.client.viewing.RecentViewing;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -37,7 +39,7 @@ public final class Played {
     public static final String HANDOVERS = "scheduler_fallback_handovers";
 
     public static final String ROUTE = "/played";
-    public static final int MAX_REPORT_BYTES = 512;
+    public static final int MAX_REPORT_BYTES = 4096;
     private static final int EDITIONS_PER_REPORT = 16;
 
     /** A look-up of a title waits behind a report. */
@@ -62,7 +64,14 @@ public final class Played {
     }
 
     /** The editions are replaced ones that were played from the home's own cache. */
-    public record Report(long home, int epoch, Map<Count, Long> counts, List<Integer> editions) {}
+    public record Report(
+            long home,
+            int epoch,
+            Map<Count, Long> counts,
+            List<Integer> editions,
+            Optional<RecentViewing.Sample> viewing) {}
+
+    private final RecentViewing viewing = new RecentViewing(() -> Math.floorDiv(System.nanoTime(), 1_000_000));
 
     private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
@@ -73,6 +82,10 @@ public final class Played {
 
     public void add(Count count, long amount) {
         totals.addAndGet(count.ordinal(), amount);
+    }
+
+    public RecentViewing viewing() {
+        return viewing;
     }
 
     void addEdition(int title) {
@@ -90,11 +103,15 @@ public final class Played {
     }
 
     boolean hasNews() {
-        return IntStream.range(0, reported.length).anyMatch(count -> totals.get(count) != reported[count]);
+        return viewing.hasNews()
+                || IntStream.range(0, reported.length).anyMatch(count -> totals.get(count) != reported[count]);
     }
 
-    /** What does not arrive goes into the next report. Returns false if the scheduler has failed. */
-    boolean tell(AdminClient client, URI scheduler, Credentials me, Excerpt listing) {
+    /** Bytes that do not arrive go into the next report. Returns false if the scheduler has failed. */
+    boolean tell(AdminClient client, URI scheduler, Credentials me, Excerpt listing, boolean isSampleDue) {
+        Optional<RecentViewing.Sample> sample = isSampleDue
+                ? Optional.of(viewing.take()).filter(one -> !one.titles().isEmpty())
+                : Optional.empty();
         Map<Count, Long> news = new EnumMap<>(Count.class);
         for (Count count : Count.values()) {
             news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported[count.ordinal()]));
@@ -102,8 +119,8 @@ public final class Played {
         editions.removeIf(id -> !listing.isReplaced(id));
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
         boolean isHeard = true;
-        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
-            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse));
+        if (sample.isPresent() || !inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
+            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse, sample));
             try {
                 client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
                 inUse.forEach(editions::remove);

@@ -11,6 +11,7 @@ import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Pause;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.DeviceId;
 import hearthcast.protocol.auth.HomeId;
 import java.io.IOException;
 import java.net.URI;
@@ -47,11 +48,18 @@ public final class Enrolment {
 
     private Enrolment() {}
 
-    /** The stored credentials, or else new ones, for which it waits as long as control is down. */
+    /**
+     * The stored credentials, or else new ones, for which it waits as long as control is down. A home that is given a
+     * {@link DeviceToken} other than the one that it enrolled with gets new ones too, or it would earn for the wrong account.
+     */
     public static Credentials credentials(JoinFile join, @Nullable String region, Path dataDir) throws IOException {
         List<String> names = join.regionNames();
         IdentityFile file = new IdentityFile(dataDir, join.cluster());
-        if (file.exists()) {
+        DeviceToken token = DeviceToken.parse(join.enrolmentToken());
+        if (file.exists()
+                && (token == null
+                        || token.number()
+                                == DeviceId.device(file.read().credentials().id()))) {
             Credentials stored = checked(join, dataDir, file);
             if (region != null && !names.isEmpty() && names.indexOf(region) != HomeId.region(stored.id())) {
                 LOG.warn("This box stays in the region in which it enrolled, which is not '{}'", region);

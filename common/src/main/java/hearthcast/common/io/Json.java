@@ -1,6 +1,7 @@
 package hearthcast.common.io;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -17,7 +18,7 @@ public final class Json {
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .addMixIn(Track.class, TrackSinceFirstVersion.class)
             .addMixIn(Title.class, TitleSinceFirstVersion.class)
-            .addModule(NonceJson.module())
+            .addModule(TextJson.module())
             .build();
 
     /** A title from before these fields must keep its bytes, since its page is known by its hash. */
@@ -27,6 +28,9 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean lowerUnproven();
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int partMs();
     }
 
     /** Likewise. */
@@ -36,6 +40,9 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         long programme();
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Embargo embargo();
     }
 
     private Json() {}

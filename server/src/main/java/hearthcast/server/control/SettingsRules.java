@@ -2,7 +2,6 @@ package hearthcast.server.control;
 
 import static hearthcast.server.control.CatalogRules.require;
 
-import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
@@ -12,6 +11,7 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Mbps;
 import hearthcast.protocol.auth.Key;
+import hearthcast.server.cluster.ClusterFile;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,11 +91,14 @@ final class SettingsRules {
                         old.lookups(),
                         old.rotations(),
                         old.leftOutPpm(),
-                        old.gaps());
+                        old.gaps(),
+                        old.isps(),
+                        old.tokenKey());
             case Command.LeaveOut(int ppm) -> {
                 require(ppm >= 0 && ppm <= ServerSettings.ALL_PPM, "a share of homes must be from 0 to 100%");
                 yield old.leavingOut(ppm);
             }
+            case Command.SetIsps(List<String> hashes) -> old.withIsps(hashes);
             case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
             case Command.Revoke(long home, boolean on) -> old.with(revoke(old, List.of(home), on));
             case Command.RevokeAll(List<Long> homes, boolean on) -> old.with(revoke(old, homes, on));
@@ -191,7 +194,9 @@ final class SettingsRules {
                 old.lookups(),
                 old.rotations(),
                 old.leftOutPpm(),
-                old.gaps());
+                old.gaps(),
+                old.isps(),
+                old.tokenKey());
     }
 
     private static Set<String> addresses(List<Server> servers) {
@@ -215,8 +220,11 @@ final class SettingsRules {
         homes.forEach(old.spec()::checkHome);
         Set<Long> revoked = new LinkedHashSet<>(old.keys().revoked());
         homes.forEach(on ? revoked::add : revoked::remove);
-        require(revoked.size() <= MAX_REVOKED, "no more than " + MAX_REVOKED + " boxes can be revoked");
-        return old.keys().withRevoked(revoked);
+        AdmissionKeys keys = old.keys().withRevoked(revoked);
+        require(
+                keys.revokedByOperator().count() <= MAX_REVOKED,
+                "no more than " + MAX_REVOKED + " boxes can be revoked");
+        return keys;
     }
 
     /** The key of a rotation that was cut short is replaced: it has been on servers since, and no home has used it. */

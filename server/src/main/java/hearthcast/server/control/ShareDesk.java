@@ -1,7 +1,6 @@
 package hearthcast.server.control;
 
 import hearthcast.client.admin.AdminClient;
-import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.core.cap.CapTable;
@@ -11,6 +10,7 @@ import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.LeaseCalls;
 import hearthcast.server.directory.Witnesses;
@@ -41,7 +41,7 @@ final class ShareDesk implements AutoCloseable {
     ShareDesk(ClusterDir cluster, ControlLog log, Supplier<ControlState.@Nullable View> inForce) {
         this.log = log;
         this.inForce = inForce;
-        client = AdminClient.server(cluster);
+        client = cluster.asServer();
         witnesses = new Witnesses(client, threads);
     }
 

@@ -1,9 +1,12 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Accounts;
+import hearthcast.core.ledger.Amendment;
+import hearthcast.core.ledger.AmendmentBook;
 import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
@@ -43,7 +46,11 @@ final class AccountsFormat {
             }
             Periods periods = readPeriods(in);
             Doubt doubt = readDoubt(in);
-            preamble = new Preamble(periods, doubt.with(readBasis(in), doubt.limit()), readForks(in));
+            preamble = new Preamble(
+                    periods,
+                    doubt.with(readBasis(in), doubt.limit()),
+                    readForks(in),
+                    new AmendmentBook(readAmendments(in)));
             left = in.readInt();
         }
 
@@ -70,12 +77,9 @@ final class AccountsFormat {
         writeDoubt(preamble.doubt(), out);
         writeBasis(preamble.doubt().basis(), out);
         writeForks(preamble.forks(), out);
+        writeAmendments(preamble.amendments().all(), out);
         out.writeInt(view.size());
-        view.forEachChunk(chunk -> {
-            byte[] block = chunk.encode();
-            out.writeInt(block.length);
-            out.write(block);
-        });
+        view.forEachChunk(chunk -> writeBlock(chunk.encode(), out));
     }
 
     static Accounts read(InputStream stream) throws IOException {
@@ -103,7 +107,8 @@ final class AccountsFormat {
             out.writeUTF(period.name());
             out.writeLong(period.atMs());
             out.writeInt(period.groups());
-            out.writeLong(period.ceilingBytes());
+            out.writeLong(period.bounds().ceilingBytes());
+            out.writeLong(period.bounds().householdBytes());
         }
         writeNames(periods.forgotten(), out);
         out.writeBoolean(periods.inDoubt());
@@ -125,10 +130,10 @@ final class AccountsFormat {
 
     static Doubt readDoubt(DataInputStream in) throws IOException {
         List<Earned> open = new ArrayList<>();
-        BalanceStream.read(in, (row, _) -> open.add(row));
+        BalanceStream.read(in, row -> open.add(row.credit()));
         Doubt.Limit limit = Doubt.Limit.values()[in.readByte()];
         List<Earned> credits = new ArrayList<>();
-        BalanceStream.read(in, (row, _) -> credits.add(row));
+        BalanceStream.read(in, row -> credits.add(row.credit()));
         List<Doubt.Note> notes = new ArrayList<>();
         for (Earned credit : credits) {
             notes.add(new Doubt.Note(
@@ -194,9 +199,30 @@ final class AccountsFormat {
     private static Periods readPeriods(DataInputStream in) throws IOException {
         List<Periods.Closed> closed = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            closed.add(new Periods.Closed(in.readUTF(), in.readLong(), in.readInt(), in.readLong()));
+            closed.add(new Periods.Closed(
+                    in.readUTF(), in.readLong(), in.readInt(), new PayBounds(in.readLong(), in.readLong())));
         }
         return new Periods(closed, readNames(in), in.readBoolean());
+    }
+
+    static void writeAmendments(List<Amendment> entries, DataOutputStream out) throws IOException {
+        out.writeInt(entries.size());
+        for (Amendment entry : entries) {
+            writeBlock(entry.encode(), out);
+        }
+    }
+
+    static List<Amendment> readAmendments(DataInputStream in) throws IOException {
+        List<Amendment> entries = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            entries.add(Amendment.decode(readBlock(in)));
+        }
+        return entries;
+    }
+
+    private static void writeBlock(byte[] block, DataOutputStream out) throws IOException {
+        out.writeInt(block.length);
+        out.write(block);
     }
 
     static ByteBuffer readBlock(DataInputStream in) throws IOException {

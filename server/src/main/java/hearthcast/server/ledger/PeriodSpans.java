@@ -1,6 +1,7 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,10 +19,10 @@ record PeriodSpans(List<Periods> groups) {
         return period < 0 ? 0 : first.closed().get(period).groups();
     }
 
-    /** That of a period which the first group has closed. */
-    long ceilingBytes(String name) {
+    /** Those of a period which the first group has closed. */
+    PayBounds bounds(String name) {
         Periods first = groups.getFirst();
-        return first.closed().get(first.find(name)).ceilingBytes();
+        return first.closed().get(first.find(name)).bounds();
     }
 
     /** The closed periods that any group still holds, oldest first. */

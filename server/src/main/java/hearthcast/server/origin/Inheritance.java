@@ -6,6 +6,7 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.transport.media.TitleCipher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ final class Inheritance {
             // This directory may be behind, and a later edition may need this one.
             needed.add(title.id());
             List<Integer> ofName = isKept.test(title.id()) ? earlier.getOrDefault(title.name(), List.of()) : List.of();
-            TitleIndex index = ofName.isEmpty() ? null : newestIndex(store, title.id());
+            TitleIndex index = ofName.isEmpty() ? null : newestIndex(store, title);
             if (index == null) {
                 needed.addAll(ofName);
             } else {
@@ -49,11 +50,12 @@ final class Inheritance {
     }
 
     /** An old one errs on the safe side, since an edition inherits only at its start. */
-    static @Nullable TitleIndex newestIndex(OriginStore store, int title) {
+    static @Nullable TitleIndex newestIndex(OriginStore store, Title title) {
         try {
-            NavigableSet<Long> keys = store.stock(title, TrackLayout.INDEX_TRACK);
+            NavigableSet<Long> keys = store.stock(title.id(), TrackLayout.INDEX_TRACK);
             Segment newest = keys.isEmpty() ? null : store.read(keys.last());
-            return newest == null ? null : TitleIndex.fromBytes(newest.content());
+            byte[] index = newest == null ? null : TitleCipher.open(title, keys.last(), newest.content());
+            return index == null ? null : TitleIndex.fromBytes(index);
         } catch (IOException _) {
             return null;
         }

@@ -329,7 +329,7 @@ final class Repair {
 
     private void learnKeys(Title title) {
         TitleIndex index =
-                title.live() || keysByTitle.containsKey(title.id()) ? null : Inheritance.newestIndex(store, title.id());
+                title.live() || keysByTitle.containsKey(title.id()) ? null : Inheritance.newestIndex(store, title);
         if (index != null) {
             keysByTitle.put(
                     title.id(),

@@ -21,11 +21,11 @@ public record SourceLink(byte[] manifest, Location location, long stamp) {
     }
 
     /** What the manifest claims, unverified. */
-    Manifest claim() {
+    Manifest stated() {
         return Objects.requireNonNull(Manifest.parse(manifest));
     }
 
     long key() {
-        return claim().segment();
+        return stated().segment();
     }
 }

@@ -1,4 +1,4 @@
-/** Reads a packager's HLS output from a folder and turns it into a title's signed segments, on demand or live. */
+/** Where a publisher sends what it has signed. */
 @NullMarked
 package hearthcast.server.publish;
 

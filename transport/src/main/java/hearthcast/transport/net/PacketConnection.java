@@ -22,21 +22,21 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>Both ends close with a reset, which discards what is unsent and leaves nothing in the kernel's table of TIME_WAIT
  * entries.
  */
-abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
+public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     // With TCP's own, and its timestamps.
     private static final int IPV4_HEADER_BYTES = 52;
     private static final int IPV6_HEADER_BYTES = 72;
 
-    final Loop loop;
-    final Channel channel;
+    public final Loop loop;
+    public final Channel channel;
 
-    PacketConnection(Loop loop, Channel channel) {
+    public PacketConnection(Loop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
     }
 
     /** Frames are not made in the pipeline, because the pacer has to count every byte before it goes out. */
-    static byte[] frame(DirectBuffer packet) {
+    public static byte[] frame(DirectBuffer packet) {
         byte[] frame = new byte[Short.BYTES + packet.capacity()];
         ByteBuffer.wrap(frame).putShort((short) packet.capacity());
         packet.getBytes(0, frame, Short.BYTES, packet.capacity());
@@ -48,15 +48,15 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** The whole buffer should be a packet. It is valid only during the call. */
-    abstract void onFrame(DirectBuffer frame);
+    protected abstract void onFrame(DirectBuffer frame);
 
     /** The connection is ending, for any reason. Called once, perhaps from within {@link #drop} or {@link #write}. */
-    abstract void onClosing();
+    protected abstract void onClosing();
 
     /** Called after that, and never from within another call. */
-    abstract void onGone();
+    protected abstract void onGone();
 
-    final void watch(int longestPacket) {
+    public final void watch(int longestPacket) {
         channel.pipeline().addLast(framing(longestPacket), this);
         channel.closeFuture().addListener(_ -> {
             onClosing();
@@ -65,7 +65,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Copies the array's first bytes. Ignored once the connection is gone. */
-    final void write(byte[] bytes, int length) {
+    public final void write(byte[] bytes, int length) {
         if (!channel.isActive()) {
             return;
         }
@@ -80,7 +80,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Bytes that were written and have not left this machine. */
-    long unsentBytes() {
+    public long unsentBytes() {
         return queuedBytes()
                 + (channel.isOpen() && channel instanceof UnixChannel unix
                         ? Libc.unsentBytes(unix.fd().intValue())
@@ -88,7 +88,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** See {@link Libc#addedBytes}. */
-    final long addedBytes() {
+    public final long addedBytes() {
         if (!channel.isOpen() || !(channel instanceof UnixChannel unix)) {
             return 0;
         }
@@ -97,7 +97,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return Libc.addedBytes(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
     }
 
-    final void drop() {
+    public final void drop() {
         if (channel.isRegistered()) {
             var _ = channel.close();
         }

@@ -1,0 +1,403 @@
+package hearthcast.server.control;
+
+import static hearthcast.server.control.TestCluster.eventually;
+import static hearthcast.server.control.TestCluster.originShareOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.Nonce;
+import hearthcast.core.catalog.Title;
+import hearthcast.protocol.auth.Key;
+import hearthcast.server.cluster.ClusterDir;
+import hearthcast.server.cluster.ClusterFile;
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.TestCaches;
+import hearthcast.server.publish.ClusterDestination;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Servers that are away while control is restored. */
+class LateServerTest extends RecallStage {
+    @Test
+    void aServerOrHomeThatWasAwayDuringARestoreFollowsOnItsReturn() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server away = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        ServerSettings was = control.listing().settings();
+        ServerSettings rotated = was.with(new AdmissionKeys(Map.of(1, new Key(1, 2)), 1, 0, Set.of(), "", List.of()));
+        TestCaches.plant(farAhead(rotated), cluster.dir().dataDir(away), true);
+        cluster.restoreControl(backup);
+        for (Server replica : cluster.dir().spec().controls()) {
+            awaitProblem(replica, "waiting for the other servers");
+        }
+        try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> hasty.setPeerUpload(false)).hasMessageContaining("waiting for the other servers");
+        }
+        List<Server> others = cluster.dir().spec().servers().stream()
+                .filter(server -> server.role() == Role.LEDGER || server.role() == Role.SCHEDULER)
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<TestCluster.Follower>> empty = others.stream()
+                    .map(server -> threads.submit(() -> cluster.follow(server)))
+                    .toList();
+            control.resume(STATED_CAP);
+            for (Future<TestCluster.Follower> started : empty) {
+                running.add(started.get());
+            }
+        }
+        control.setPeerUpload(false);
+
+        DirectorySync back = running.add(cluster.follow(away)).sync();
+        eventually("it follows control", () -> !back.topology().peerUpload());
+        assertThat(control.listing().settings().keys().epoch()).isOne();
+
+        TestCaches.plant(farAhead(was), temp.resolve("home"), false);
+        HomeDirectory home = running.add(HomeDirectory.start(join, 0, temp.resolve("home")));
+        control.load(List.of(TestCluster.title(0, "after")));
+        eventually("a home that was ahead of every server follows", () -> home.titleNamed("after") != null);
+    }
+
+    @Test
+    void whatOnlyTheLastServerToReturnKnowsComesBackInForceBesideLaterChanges() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long banned = Enrolment.credentials(join, null, temp.resolve("banned")).id();
+        control.load(List.of(TestCluster.title(0, "film"), TestCluster.title(1, "illegal")));
+        ControlBackup.save(control, backup);
+        try (Resources stale = new Resources()) {
+            cluster.followAll(stale);
+        }
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            control.useEpoch(1, 0);
+            control.revoke(banned);
+            control.purge("illegal");
+            control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            control.change(new Command.Expire(List.of(0)));
+            control.leaveOut(5);
+            long version = control.setCap(500_000);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.stopControl();
+        DirectorySync stale = null;
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() == Role.LEDGER || server.role() == Role.SCHEDULER) {
+                stale = running.add(cluster.follow(server)).sync();
+            }
+        }
+        cluster.restoreControl(backup);
+        control.resume(1_000_000L);
+        control.leaveOut(7);
+        control.commit(TestCluster.title(control.allocateTitles(1), "since"));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+        assertThat(back.originCapBytesPerS()).isLessThanOrEqualTo(originShareOf(1_000_000));
+        inForce(control.listing().version());
+        for (DirectorySync server : List.of(back, stale)) {
+            ServerSettings settings = server.listing().settings();
+            assertThat(settings.cap().bytesPerS()).isEqualTo(1_000_000);
+            assertThat(settings.leftOutPpm()).isEqualTo(7);
+            assertThat(settings.keys().epoch()).isOne();
+            assertThat(server.get().isRevoked(banned)).isTrue();
+            assertThat(server.listing().titles()).extracting(Title::name).containsExactly("film", "since");
+            assertThat(server.titleNamed("film").id()).isEqualTo(2);
+        }
+        eventually("it has its share", () -> back.originCapBytesPerS() == originShareOf(1_000_000));
+    }
+
+    @Test
+    void aLoweredCapHoldsThroughARestoreWhileTheOnlyServerThatKeptItsDiskIsAway() throws Exception {
+        ControlBackup.save(control, backup);
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        for (Server server : dir.spec().servers()) {
+            if (server.role() == Role.SCHEDULER || (server.role() == Role.LEDGER && server.index() > 0)) {
+                beginEmpty(server);
+            }
+        }
+        DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
+
+        cluster.restoreControl(backup);
+        try (ControlClient impatient = new ControlClient(dir, Duration.ofSeconds(10))) {
+            assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+        }
+        running.add(cluster.follow(dir.spec().ledgers().getFirst()));
+        origin.awaitListed();
+
+        assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(originShareOf(1_000_000));
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void emptiedServersThatCopyOneOldDiskDoNotOutnumberAServerThatIsAway() throws Exception {
+        ControlBackup.save(control, backup);
+        Listing old = control.listing();
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        Server stale = dir.spec().regions().getFirst().schedulers().getFirst();
+        Server away = dir.spec().ledgers().getFirst();
+        TestCaches.plant(old, dir.dataDir(stale), true);
+        running.add(cluster.follow(stale));
+        List<DirectorySync> copiers = new ArrayList<>();
+        for (Server server : dir.spec().servers()) {
+            if (!List.of(Role.CONTROL, Role.ORIGIN).contains(server.role())
+                    && !List.of(stale, away).contains(server)) {
+                copiers.add(beginEmpty(server));
+            }
+        }
+        DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
+        for (DirectorySync copier : copiers) {
+            copier.awaitListed();
+        }
+
+        cluster.restoreControl(backup);
+        try (ControlClient impatient = new ControlClient(dir, Duration.ofSeconds(10))) {
+            assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+        }
+        running.add(cluster.follow(away));
+        origin.awaitListed();
+
+        assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(originShareOf(1_000_000));
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void aNameKeepsItsLaterEditionIfTheBackupsIsGone() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        Title channel = TestCluster.title(2, "channel");
+        control.load(List.of(
+                TestCluster.title(0, "purged"),
+                TestCluster.title(1, "kept"),
+                new Title(2, "channel", channel.tracks(), true, 0, 0)));
+        ControlBackup.save(control, backup);
+        for (String name : List.of("purged", "kept", "channel")) {
+            control.commit(TestCluster.title(control.allocateTitles(1), name));
+        }
+        control.change(new Command.Expire(List.of(0)));
+        inForce(control.listing().version());
+
+        cluster.restoreControl(backup);
+        inForce(control.listing().version());
+        assertThat(Stream.of("purged", "kept", "channel")
+                        .map(name -> server.titleNamed(name).id()))
+                .containsExactly(3, 1, 5);
+    }
+
+    @Test
+    void aLateServerOverrulesNothingThatWasSetSinceAndNoEpochBeginsWithoutIt() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long home = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("home"))
+                .id();
+        control.load(List.of(TestCluster.title(0, "early"), TestCluster.title(1, "late")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.revoke(home);
+            control.leaveOut(5);
+            long version = control.fallbacks(Map.of("early", OLD_CDN, "late", OLD_CDN));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.reinstate(home);
+        control.leaveOut(0);
+        long version = control.fallbacks(Map.of("late", NEW_CDN));
+        assertThatThrownBy(control::prepareEpoch).hasMessageContaining(origin.name());
+
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+
+        eventually("the origin is heard", () -> control.listing().fallback(0) != null);
+        inForce(Math.max(version, control.listing().version()));
+        assertThat(server.listing().pageOf(0).fallbacks()).isEqualTo(Map.of(0, OLD_CDN, 1, NEW_CDN));
+        assertThat(server.listing().settings().leftOutPpm()).isZero();
+        assertThat(server.get().isRevoked(home)).isFalse();
+        rotate(1);
+    }
+
+    @Test
+    void aLateServerUndoesNeitherAPublishOfTheSameBytesNorTheEndOfADrain() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        Server scheduler =
+                cluster.dir().spec().regions().getFirst().schedulers().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.drain(scheduler, true);
+            long version = control.purge("film");
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.drain(scheduler, false);
+        int again = control.allocateTitles(1);
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir(), control)) {
+            assertThat(destination.isInDoubt(0)).isTrue();
+            control.commit(TestCluster.title(again, "film"));
+            assertThat(destination.isInDoubt(again)).isFalse();
+        }
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.titleNamed("film") != null);
+        assertThat(back.titleNamed("film").id()).isEqualTo(again);
+        assertThat(back.listing().settings().drained()).isEmpty();
+    }
+
+    @Test
+    void aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
+        long pardoned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("pardoned"))
+                .id();
+        long relapsed = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("relapsed"))
+                .id();
+        control.revoke(pardoned);
+        control.revoke(relapsed);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.reinstate(pardoned);
+            control.reinstate(relapsed);
+            long version = control.drain(schedulers.getFirst(), true);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.drain(schedulers.getLast(), false);
+        control.revoke(relapsed);
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> !back.listing().settings().gaps().isEmpty());
+        assertThat(back.listing().settings().keys().revoked()).containsExactly(relapsed);
+        assertThat(back.listing().settings().drained())
+                .containsExactly(schedulers.getFirst().name());
+    }
+
+    @Test
+    void controlFetchesWhatALateServerKnowsThoughThatCannotFindIt() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        Server scheduler = was.regions().getFirst().schedulers().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(scheduler)) {
+            long version = control.setPeerUpload(false);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                was.origins(),
+                was.ledgers(),
+                TestCluster.builder().build().controls());
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        cluster.restoreControl(backup);
+        ControlClient operator =
+                running.add(new ControlClient(ClusterDir.open(cluster.dir().path()), Duration.ofSeconds(60)));
+        operator.resume(STATED_CAP);
+        operator.apply(moved);
+
+        // With the file that it was started with.
+        running.add(cluster.follow(scheduler));
+
+        eventually("it is heard", () -> !operator.listing().settings().peerUpload());
+    }
+
+    @Test
+    void aLateServerPurgesNeitherAResumedUploadNorAnEditionThatHasTakenAnIdOfItsOwn() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        Nonce nonce = new Nonce(1, 2);
+        control.begin("film", "same bytes", false, new Nonce(1, 1));
+        ControlBackup.save(control, backup);
+        int reused = control.allocateTitles(1_000_000) + 1_000_000;
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.commit(TestCluster.title(control.allocateTitles(1), "gone"));
+            control.purge("gone");
+            long version = control.purge("film");
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.commit(TestCluster.title(control.begin("film", "same bytes", false, nonce), "film")
+                .withNonce(nonce));
+        control.allocateTitles(reused - control.allocateTitles(1) - 1);
+        long version = control.commit(TestCluster.title(control.allocateTitles(1), "new"));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.titleNamed("film")).isNotNull();
+        assertThat(back.titleNamed("new").id()).isEqualTo(reused);
+        assertThat(back.isPurged(reused)).isFalse();
+    }
+
+    @Test
+    void aLateServerWithAForcedEpochBringsNoStolenKeyBack() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            long version = control.useEpoch(2, 0);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.retireEpochs(true);
+        // What was done while the origin was away must outlast another restore too.
+        Path second = temp.resolve("second");
+        ControlBackup.save(control, second);
+        cluster.restoreControl(second);
+        control.resume(STATED_CAP);
+
+        running.add(cluster.follow(origin));
+        eventually("it is heard", () -> control.listing().settings().keys().epoch() == 2);
+        assertThat(control.listing().settings().keys().masters()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
+    void aPurgeCoversAnEditionThatOnlyALateServerKnew() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        long version = control.purge("film");
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.isPurged(1)).isTrue();
+    }
+}
