@@ -18,7 +18,6 @@
     <module>server</module>
     <module>box</module>
     <module>lab</module>
-    <module>app</module>
   </modules>
 
   <properties>
@@ -31,8 +30,6 @@
     <build.folder>target</build.folder>
     <test.forks>1</test.forks>
     <test.untimedForks>${test.forks}</test.untimedForks>
-    <test.threadsPerCore>1</test.threadsPerCore>
-    <test.pool>fork_join_pool</test.pool>
   </properties>
 
   <dependencies>
@@ -111,8 +108,6 @@
           <!-- Tests run one at a time unless they ask for @Execution(CONCURRENT). -->
           <systemPropertyVariables>
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
-            <junit.jupiter.execution.parallel.config.dynamic.factor>${test.threadsPerCore}</junit.jupiter.execution.parallel.config.dynamic.factor>
-            <junit.jupiter.execution.parallel.config.executor-service>${test.pool}</junit.jupiter.execution.parallel.config.executor-service>
             <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
             <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
           </systemPropertyVariables>

@@ -37,7 +37,7 @@ Every run held the rate through a snapshot, with nothing wrong and nothing resen
 - **Latency** shows no difference beyond the spread.
 - **A restart is slower** in every pair, by 1.3 to 1.4 s or about 14%, and the ranges do not overlap. The cause was not traced.
 
-The [recorded figures](earlier-figures.md#the-ledger) are for 14M accounts at 4.2M a second, which is about the limit. These runs cannot be compared
+The [recorded figures](../docs/ledger.md#performance) are for 14M accounts at 4.2M a second, which is about the limit. These runs cannot be compared
 with them, and do not show whether that rate still holds or how long a restart takes at that size.
 
 ## Scheduler
@@ -88,7 +88,7 @@ That is one shard, 356,364 boxes and 2,800,000 requests. An ask that gets no box
 | Median before | 128,648 | 0.54 | 1.65 | 10,000 | 9,622 | 9,707 | 68,204 | 2,029 | 412 | 0.8 |
 | Median after | 137,168 | 0.51 | 1.45 | 10,000 | 3,127 | 7,705 | 29,137 | 0 | 399 | 2.7 |
 
-No grant was wrong. But **no run was held**: p99.9 was 10 s in all six, so none is a result by [the benchmark's own rule](earlier-figures.md#schedulers).
+No grant was wrong. But **no run was held**: p99.9 was 10 s in all six, so none is a result by [the benchmark's own rule](../docs/performance.md#figures).
 The generator's own p99.9 was under 1 ms. The likely cause is `--cold`, which was chosen to save time and scores the load before it is steady.
 The same commit before held the rate without it, though on another machine and for 10 s, not 40.
 

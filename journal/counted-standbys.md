@@ -24,8 +24,6 @@ The leap grows with the age of the last known index, since a disk may be older t
 An MPD now leaps too. Periods whose segments are lost leave it as soon as the new one is offered. The guess was that they had stopped dash.js in the first attempt, but that was not all.
 On real processes, with a paused publisher, a dead standby and the only origin emptied, no number went back and hls.js stood for 2 s. dash.js stopped, and had not gone on 23 s later (one run, not traced).
 
-Two counts could be too low: standbys of 0.4.0 never tell control, and a restore may lose some. Both kinds of edition now count as contested. My first version looked for the nonce in the publication, which only a draft has, so every channel leapt at a restart of its only origin, and an `EVENT` lost its past. The tests in memory could not see that; one on real servers now does.
-
 ## Cost
 
 Needless leaps: when every origin restarts under a channel that has had a standby, and when an origin is away at a takeover of an edition that has had two.

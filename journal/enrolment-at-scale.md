@@ -15,8 +15,6 @@ On three cores that also ran the generator and other work, where the compiler ne
 
 Six quieter cores had given 238 a second and 15 ms before the change, so these show the ratio and little else. The aim of 2,000 a second is not shown.
 
-A later run, on two cores with 32 callers, reached 108 a second and 14.4 ms after 90 s. Of one replica's CPU over that run, the compilers took 45%, the threads that serve requests 31%, and Raft 21%.
-
 ## Revocation
 
 One entry takes any number of ids, so a file is revoked whole or not at all. 100,000 took 8.5 s, where one command each would have taken days.

@@ -1,7 +1,7 @@
 # Feeds: relays subscribe
 
 **Problem.** After [the cascade's repairs](live-cascade.md), relays still pulled each stripe from any other relay. Depth was unbounded, and in an outage origins got up to 12 bids for each request.
-The pull lost; it is whole at cea465f0. [The manual](../docs/internals/relays.md) says what replaced it.
+The pull lost; it is whole at cea465f0. [The manual](../docs/relays.md) says what replaced it.
 
 Figures are simulated, as refused / downgraded per 100,000. **c2** is `crowd-close` at half size, on one shard, for 70 s. Each joiner's first two segments were always on the lowest rung, which is about 13,000 of its downgrades.
 Runs are chaotic, and most steps had one to three seeds, so 2,000 either way means little. Each step includes those above it.

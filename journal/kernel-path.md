@@ -35,7 +35,7 @@ pages, which `5f4e70b` ends. Every Shenandoah row above has that fault, and the 
 
 ## Before huge pages came back
 
-Build `20f17ea`, three runs, with the commands in [performance.md](../docs/internals/benchmarks.md). The host was busy during the runs of several threads.
+Build `20f17ea`, three runs, with the commands in [performance.md](../docs/performance.md). The host was busy during the runs of several threads.
 
 | Per CPU-second; p99.9 in ms | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

@@ -4,7 +4,7 @@ At 32fec20 a model listed the bugs that the journal knew, and the manual's limit
 Ids such as B4 are from its list of promises, in which B is the brief. A line of the brief stands even where the manual promises less.
 
 An entry that is partly fixed gets the verdict of what is left. A missed mark of speed is open, and so is a failure that was neither traced nor run again.
-The last column quotes the line of the [known issues](../docs/known-issues.md) that covers it; "None" also means that no test is expected to fail.
+The last column quotes the line of the [known issues](../README.md#known-issues) that covers it; "None" also means that no test is expected to fail.
 
 Nothing was run for this page but the tests that are expected to fail. Fixes were looked up in the code, and so were the tests that their entries name. **† marks a verdict that rests on reading alone,** with no run of what is left.
 
@@ -73,7 +73,7 @@ Nothing was run for this page but the tests that are expected to fail. Fixes wer
 | 15 | One drill with jitter refused 1,722 | **Open** | Seed 258 [passes](weak-tests.md). [That drill](honest-harness.md) predates pools, and was not repeated, so the same holds for it (F5). | None |
 | 16 | A fresh origin is slow under overload | **Open** | A mark of speed, [left alone](origin-speed.md) (O1). Slow readers are still not measured. | None |
 | 17 | Decisions miss 30 ms at times | **Open** | A mark of speed, [left alone](placement-speed.md) (B7). | None |
-| 18 | A scheduler's overload feeds itself | **Open** | A mark of speed (B8). Shards [now shed asks](../docs/internals/benchmarks.md#overload), but a million a second was not tried again. † | None |
+| 18 | A scheduler's overload feeds itself | **Open** | A mark of speed (B8). Shards [now shed asks](../docs/performance.md#overload), but a million a second was not tried again. † | None |
 | 19 | Real players wait or stall | **Open** | No line limits a live start, or a player's own answer to a 503. The 8.2 s of silence break G9, and [were not traced](steering-players.md). Two players passed `tools/shortage` at e04b115a; Shaka was not among them. | A gateway is silent for over 7 s, if that was the cause |
 | 20 | Requests hang at an unpublish | **Fixed** | Before 32fec20: `GatewayTest.aRequestThatIsOpenWhenItsTitleIsUnpublishedEndsWithA404`. The audit's `viewing_goes_on` held at e04b115a. | |
 | 21 | The ledger pauses | **Not a broken promise** | L13, L21 and N14 state these, and playback never waits (F10). [A saturated drill](weak-tests.md#the-one-way-drill) saw a longer start. † | |
@@ -109,8 +109,8 @@ Nothing was run for this page but the tests that are expected to fail. Fixes wer
 | 8 | Signed URLs expire | **Open** | [Fixed](bugs/known_signed_urls_expire.md), except for a package whose paths change with each reading (O13). `FreshUrlsTest.aSegmentIsReadThroughAnExpiry...` shows it. | An in-place title stops playing |
 | 9 | A paused viewer loses its edition | **Not a broken promise** | It [now has three hours](bugs/paused_viewer_loses_edition.md), the most that O24 gave. | |
 | 10 | A live crowd ends on the lowest rung | **Not a broken promise** | With the cap full, B6 allows [those downgrades](steering-players.md#the-live-crowd-again). With the cap free it is [a bug of its own](bugs/calm_live_ladder_has_no_fallback.md). † | |
-| 11 | Calm drills downgrade too much | **Open** | [Missed marks](earlier-figures.md#drills), which were not measured again (B6). | Calm drills downgrade more; no test |
-| 12 | Some homes cannot connect | **Not a broken promise** | X15's source, [the protocols](../docs/internals/protocols.md#reaching-a-home), excludes neighbours behind one carrier's NAT. No line promises that housemates pair. † | |
+| 11 | Calm drills downgrade too much | **Open** | [Missed marks](../docs/results.md#drills), which were not measured again (B6). | Calm drills downgrade more; no test |
+| 12 | Some homes cannot connect | **Not a broken promise** | X15's source, [the protocols](../docs/protocols.md#reaching-a-home), excludes neighbours behind one carrier's NAT. No line promises that housemates pair. † | |
 | 13 | A dead origin keeps its share | **Not a broken promise** | F8 and C7 say so. † | |
 | 14 | Small fleets fail over slowly | **Open** | A mark of speed: see [weak tests](weak-tests.md), 6. The idle cases are in its 19. | A first lease takes three round trips |
 | 15 | `RunCopy.time` counts holders twice | **Not a broken promise** | It still calls `Download.holders` twice, which changes nothing. † | |
@@ -159,7 +159,7 @@ Its sections are A (1 to 12), B (13 to 24), C (25 to 30) and D (31 to 40). Rows 
 | 35 | The upgrade audit fails | **Open** | As other 7 | None |
 | 36 | The audit's credit rule is blind | **Fixed** | [Weak tests](weak-tests.md), 12. At e04b115a it held, and noticed all four spoiled copies. | |
 | 37 | `inbound_mbps` does not bound the link | **Not a broken promise** | With 0, [nothing crosses](leads/core.md). Above 0, N21 bounds only upper rungs. | |
-| 38 | The brief's rate was not shown | **Open** | A mark of speed, [left alone](../docs/internals/benchmarks.md) (a8: B8, B14). | None |
+| 38 | The brief's rate was not shown | **Open** | A mark of speed, [left alone](../docs/performance.md) (a8: B8, B14). | None |
 | 39 | A box takes too much from its household | **Open** | As other 4 and 6 | The household's own upload; a box that fills its uplink |
 | 40 | Never tried | **Not a broken promise** | U9, U10 and G12 claim only what was run. Power cuts [now have a test](weak-tests.md) for the replicas. † | |
 
@@ -178,7 +178,7 @@ These and the contradictions end the list of promises. All are from reading.
 | a7 | 30 ms only at p99.9 | Still so (hang 17) |
 | a8 | Nothing ran at full scale | Still so (manual 31 and 38) |
 | a9 | The predictor names no box | Still so. It does rank them, which is what B11 asks. |
-| a10 | No hedging in a jam or strain | Still so, on purpose: a hedge would [add to the load](../docs/internals/placement.md). |
+| a10 | No hedging in a jam or strain | Still so, on purpose: a hedge would [add to the load](../docs/architecture.md). |
 | a11 | Worlds refuse too much; a home without UDP | One world in sixteen, and a known issue (hang 3). Such a home still has only the fallback. |
 
 ## Where pages contradicted each other

@@ -214,47 +214,3 @@ From eight model testers: of publishing, live channels, the core, the operator's
 - A box of 3c44df0 writes `usage` only at its tenth review or a clean stop. If it is killed before that and upgraded under `--monthly-gb`, it may upload nothing until the next month.
 - **Seen:** the README's `sim` prints `receipts_expired=8`, while the promise of credit holds. Not traced.
 - Key hosts that alternate at random may make `publish` refuse an unchanged package. Fetched ASS subtitles that open with a comment are **seen** to be refused, since [the check for error texts](bugs/error_text_as_subtitles_or_key.md).
-
-## Seen once, and not traced
-
-No test shows these. The [known issues](../docs/known-issues.md) give their number, and the sections above have more on most of them.
-
-| What happened | When |
-|---|---|
-| A live channel stood still at a home for 12.5 s | One origin's disk hung 10 s after the other had restarted |
-| hls.js froze until it was reloaded | It fell a whole window behind, on a ladder with separate sound and no dates |
-| hls.js gave up | A listed live segment was out of reach for 50 s, with no fallback |
-| Two listed live segments, which may have been gaps, got 404 | A standby on another encoder took over while an origin's disk hung |
-| ffmpeg 5.1 got no picture from a live DASH channel | In one trial, with this release and an earlier build; in another it played |
-| A live publisher exited with 1 after its channel had ended well | Control was down |
-| dash.js froze until it was reloaded | Its box was away for a whole window while a publisher on another encoder took over |
-| hls.js stalled for 12 and 21 s of its first 45, against 7 and 15 s with 0.4.0 | It tuned in to a live ladder with peers off, and a cap of 4 Mbps for two viewers |
-| VLC stalled for up to 4 s in 30, and not from a web server | It played from boxes, on a line of 1.2 times the bitrate |
-| VLC stopped, where from a web server it plays on with long stalls | One segment needed about 24 s, on a rung of over twice its line |
-| GStreamer showed no frame, and nothing was refused | It played 1 s segments from boxes |
-| Shaka Player took 22 to 25 s to return to the top rung | A shortage had ended |
-| Shaka Player's HLS stalled for 4 to 6 s | A standby on another encoder took over, and could not reach every origin |
-| mpv and ffmpeg stopped on a live DASH channel | It began a new period, as when another encoder takes over |
-| hls.js, dash.js and mpv stopped on a live channel | Their box refused connections for 3 s while it restarted |
-| dash.js stopped on a live channel | Its numbers leapt, after an origin came back empty |
-| Uploads timed out, and mostly did not recover | 200 live channels were published to origins that shared three overloaded cores. 0.4.0 was not run beside them. |
-| Four live requests of 7,016 were refused | Origins and publishers of 0.4.0 and of this release were mixed |
-| Three requests got 503 | The first homes started a live channel over |
-| A viewer did not use a title's only holder for 60 s | It was granted the box's old port just after that restarted |
-| A first segment came from the origin, with boxes free | The viewer's line needed most of 4 s for it (`tools/homes/run first-on-thin`) |
-| A box lent 42% of its line | Its router ran CoDel, and its host was overloaded |
-| Some simulated worlds refused up to 200 in 100,000 more than with 0.4.0, though fewer are over the bound | Small live crowds were under a tight cap, or a cold title had one rung. [The earlier cases](top-rung.md#worlds) went with [rationed caches](small-caches.md). |
-| A thin live channel downgraded four times as much as with relays that pull | Its roots did not fit a small cap (world 5071) |
-| One request in seven was refused, with 37% of the cap used | Six origins each had little more of it than one home needs. [A home keeps to one origin](../docs/limits.md). |
-| Shaka Player stopped on a live channel | It reached four gaps in a row |
-| mpv stood still on a live channel | Another encoder took over, and then its box restarted |
-| dash.js stalled 4 s short of a channel's end | Its box restarted across that end |
-| A live DASH channel had not ended after 25 s | GStreamer's `dashsink` had stopped, perhaps without a final MPD |
-| Look-ups of titles got 503 for up to 6.6 s | Control was silent, and one of two schedulers was killed |
-| Three live requests were refused as `UNAVAILABLE` | One of two origins had a fault of its disk |
-| The fallback was offered for 2 to 3 s too long, and took a request | The cap fell to almost nothing under a live ladder |
-
-Others took a full machine or a very large fleet, and [their entries](known-lists.md) say what was tried. On overloaded hosts, the library has ended
-requests up to 0.5 s late, a channel has frozen for 11 s while origins crashed in turn, homes have been refused in a mass start and for a minute after a fault,
-replicas have taken a minute to elect a leader, and an upgrade has fetched 9% of a title from origins again. Calm drills [downgrade more](earlier-figures.md#drills) than their target.
-One whole simulated region kept refusing 1 to 2.4% after its boxes returned; an eighth of it refuses nothing.

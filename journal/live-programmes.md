@@ -51,7 +51,7 @@ old or a current index, each with and without a hole, and a cut. ffmpeg 5.1 neve
 
 The redirect was first a 302. A checker of live channels that follows only 307 could not read it, since 302 had meant the fallback; the trials below were run with the 302.
 A request with no `User-Agent` is not redirected, since it is a bare script's, which may follow none. Nor is one for a rung of a ladder: its players have the id from the top playlist, and the redirect broke
-programs that read a rung directly. The cost is that a player which starts at a rung has no programme. The gateway therefore remembers such a client (`Reloaders`), and shows it the end once. A newcomer with the same address, agent and token, within three segments and 7 s, gets that end too, and the next programme when it asks again. An MPD gets a relative `Location`, which both browser players followed.
+programs that read a rung directly. The cost is that a player which starts at a rung has no programme. An MPD gets a relative `Location`, which both browser players followed.
 That also tells a watcher from a newcomer at the end, and so closed [two](bugs/dashjs_tuning_in_at_end_hangs.md) [hangs](bugs/dashjs_hangs_just_after_epoch_end.md) of dash.js.
 
 ## On real processes
@@ -80,7 +80,7 @@ A channel from a 0.4.0 publisher played in a new home through a new edition, and
 
 ## What is left
 
-- A player that reloads a bare media playlist or MPD gets the next programme, if it [cannot be told from a newcomer](bugs/dash_and_lone_players_led_past_end.md).
+- A player that reloads its first URL has no programme, and gets the next one with that one's numbers. ffmpeg's DASH reader is one.
 - A leap drops the window, even where no home had seen a missed index. 0.4.0 dropped it only in homes that had.
 - A running publisher that moves to a new edition because all origins restarted leaps [only if they are empty](bugs/emptied_origin_sets_numbers_back.md). With one origin every restart is such a move, and a leap there would cost every `EVENT` its past.
   If older disks hide that a standby had overtaken it, that standby's players may have to reload.

@@ -188,12 +188,3 @@ so the runs show what it is worth, and not that it happens. The rates differ too
 
 **Polls now cost nearly as much as placing.** In one look at 20,000 a second on three busy cores, the shard took 0.17 cores, and the JDK's HTTP server 0.14 for 339 polls a second with their reports.
 Next to try: carry the directory's version and the played bytes in beats, and make runs longer for fewer notices, which are 0.56 of the 0.76 datagrams sent for a request.
-
-## After ISPs, appraised grants and viewing reports
-
-`--mix homes --rate 30000 --cold --seconds 40`, alternately, on a host that was short of CPU. The cost is unresolved: the quietest pair shows 11%, and allocation rose 7 to 9% in each. No table of ISPs was loaded, and no answer was wrong.
-
-| Build | Requests a CPU-second | p99.9, ms |
-|---|---|---|
-| 6d49f3ea | 34,149; 37,878; 49,220 | 180; 194; 4.9 |
-| 297cf338 | 37,418; 45,248; 43,588 | 186; 6.9; 6.3 |

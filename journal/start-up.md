@@ -51,5 +51,5 @@ with other work. Each cell has two sittings, or one: a command's median of three
 | All nine at once, new, until healthy | 15, 19 | 15, 16 | | |
 | `demo`, new, until `demo.json` | 32, 36 | 28, 28 | | |
 
-An origin does not list its segments before it serves. A box does: with a full 48 GB cache it [restarts](../docs/internals/gateway.md#memory) in
+An origin does not list its segments before it serves. A box does: with a full 48 GB cache it [restarts](../docs/box.md#footprint) in
 about 3 s. The demo's time includes the 12 s that a new box waits before it uploads.

@@ -84,7 +84,7 @@ A frozen box answers its greetings when it wakes, which passed for a queue of se
 ## Worlds
 
 Of 201, before relays subscribed: over 20 above the bound, 14 became 10, and over 1,000, 4 became 2. Of the 79 with twice the supply, 50 downgrade at most 500, as before. The rest mostly lack holders.
-Seven that refused nothing now refuse 5 to 226. [small-caches.md](small-caches.md#worlds) follows these up. `caches-2x` refuses 594 for 480, as means of two seeds; that was not traced. A blind player now counts on the origin only if
+Seven that refused nothing now refuse 5 to 226. `caches-2x` refuses 594 for 480, as means of two seeds; that was not traced. A blind player now counts on the origin only if
 its part of its boxes would do. That took the world with 226 to 0, and changed the refusals of none of 30 others.
 
 ## A home that started under a congested shard

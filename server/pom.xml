@@ -10,12 +10,6 @@
   <artifactId>hearthcast-server</artifactId>
   <description>Scheduler, origin, ledger and control processes, publishing and the dashboard.</description>
 
-  <properties>
-    <!-- Concurrent tests start a cluster each. Unlike the default, this pool adds no thread when one waits. -->
-    <test.threadsPerCore>0.1</test.threadsPerCore>
-    <test.pool>worker_thread_pool</test.pool>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>hearthcast</groupId>

@@ -55,7 +55,7 @@ all. Nine more runs, of other shapes, are in the [journal](../scale.md).
 
 A viewer that asks the dead shard hedges to the next one after its usual round trip and a margin, which is most of the tail. In all the
 runs above, a successor first granted on one of the dead scheduler's boxes after 5.7 to 6.2 s. Half of those boxes had moved after
-27 to 28 s, and the last after 43 to 48 s, since [idle boxes are patient](../../docs/internals/protocols.md). In a region of 2,000 boxes that had only just
+27 to 28 s, and the last after 43 to 48 s, since [idle boxes are patient](../../docs/protocols.md). In a region of 2,000 boxes that had only just
 joined, and so were all patient, the first grant took 18 s.
 
 The successor takes half as many asks again, twice the boxes, and their lists of shelves. If its queue then grows longer than viewers'

@@ -18,15 +18,3 @@
 **Cost.** None.
 
 **Closed** by [one author of the timeline](../live-programmes.md). An MPD has a `Location` and a media playlist a redirect, both with the programme's id. Both tests follow those links, and pass.
-
-**An unknown player at a ladder's rung** stayed open, since redirecting every client broke `curl`. `Reloaders` closed it, and `anUnknownPlayerThatStartsAtARungIsNotLedPastAnEndBetweenTwoReloads` passes.
-
-**A client that ignores an MPD's `Location`** is remembered too, from its second bare request, and gets the static MPD once. Browsers are left out, since a reloaded page must get the new programme.
-Once is not enough for ffmpeg 5.1: against a small server it reloaded a static MPD 70 times in 4 s. Only its first request had a `Range`, so it is kept at the end until it sends one again.
-The tests are `aClientThatReloadsAnMpdsFirstUrlGetsTheEndOnceAndNobodyElseDoes` and `ffmpegStaysAtAnMpdsEndUntilItIsStartedAgain`.
-Still led on are another client that has yet to reload once, and an ffmpeg whose box restarts, whose programme is replaced with no end, or whose address and token a new ffmpeg shares.
-
-**A box's restart** no longer leads anybody on: `ReloadersFile` keeps the clients, written when one comes, goes or changes programme, and at most every 5 s. A refused reload now counts as being there, so neither an outage
-nor a programme that is replaced with no end makes ffmpeg a newcomer. The tests are `aPlayerThatReloadsItsFirstUrlGetsTheEndThoughItsBoxRestarts` and `ffmpegStaysWithAnMpdsProgrammeThoughItsBoxRestarts`.
-
-What is left is a [limit](../../docs/limits.md). Such a request equals a newcomer's byte for byte, and giving the old end whenever in doubt would show last night's programme to everybody who tunes in again.

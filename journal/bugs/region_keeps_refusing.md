@@ -1,8 +1,6 @@
 # A whole region kept refusing after its boxes had returned
 
-**Gone in 0.5.0:** [the whole region](../whole-region.md) refuses one request in 30.7 million. The likely cause was [the live cascade](../live-cascade.md). The rest was written before that was found.
-
-It was [seen once](../many-machines.md), in the simulator at db2ae04: 1 to 2.4% of homes-region's requests, from ten seconds after half its boxes left.
+**Not reproduced, and not explained.** It was [seen once](../many-machines.md), in the simulator at db2ae04: 1 to 2.4% of homes-region's requests, from ten seconds after half its boxes left.
 
 These are the same scenario at e04b115a, with boxes, viewers, the live crowd, titles, the cap and the schedulers' datagrams scaled alike. Each kept the five promises.
 

@@ -177,7 +177,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} live titles get no new segments; `hearthcast status` names them."
-          runbook: docs/live.md#a-frozen-channel
+          runbook: docs/publishing.md#a-frozen-channel
 
       - alert: HearthcastOriginBehind
         expr: hearthcast_origin_segments_lacking > 0 unless delta(hearthcast_origin_segments_lacking[10m]) < 0
@@ -260,11 +260,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} was offered a directory that control did not sign."
-          runbook: docs/operations.md#something-fails-authentication
-
-      - alert: HearthcastEnrolmentsLimited
-        expr: increase(hearthcast_control_enrolments_limited_total[1h]) > 0
-        labels: {severity: ticket}
-        annotations:
-          summary: "One address or device has enrolled too often; the log of {{ $labels.instance }} names it."
           runbook: docs/operations.md#something-fails-authentication

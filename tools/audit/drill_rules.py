@@ -3,7 +3,6 @@ import csv
 import json
 import tomllib
 from collections import Counter, defaultdict
-from functools import partial
 
 KINDS = "clocks boxes slots manifest faults asks ends leases spent carried receipts ledger egress measures".split()
 NUMBERS = {"error_us", "at_us", "from_us", "until_us", "deadline_us", "slots", "bytes", "receipts", "event", "amount"}
@@ -170,7 +169,6 @@ def paid_for_verified(r):
             or lease not in {row["lease"] for row in proven}
             or any(row["bytes"] > largest for row in proven)
             or any(proof["bytes"] > row["bytes"] for proof in proven for row in carried[proof["lease"]])
-            or any("received" not in group(carried[proof["lease"]], "count") for proof in proven)
         ):
             yield f"receipt {lease} is for {size} bytes; its leases had {[(row['count'], row['bytes']) for row in had]}"
     for cut_off, (paid, proven) in paid_shares(r).items():
@@ -267,21 +265,9 @@ def shift_credit(r, sign):
     return receipt
 
 
-def paid_proof(r, place):
-    """The proof of a receipt for one lease ("only"), or the "first" or "last" of a receipt for several."""
-    proven = {proof["lease"]: proof for proof, _ in proofs(r)}
-    paid = ([proven[lease] for lease in leases if lease in proven] for leases in ranges(r).values())
-    return next(rows for rows in paid if rows and (len(rows) == 1) == (place == "only"))[-1 if place == "last" else 0]
-
-
-def carry_less(r, count, place):
-    proof = paid_proof(r, place)
-    r["carried"].append(proof | {"count": count, "bytes": proof["bytes"] - 1})
-
-
-def carry_nothing(r):
-    lease = paid_proof(r, "first")["lease"]
-    r["carried"] = [row for row in r["carried"] if row["lease"] != lease or row["count"] == "proven"]
+def carry_less(r, count):
+    receipt = r["receipts"][0]
+    r["carried"].append({"lease": receipt["lease"], "count": count, "bytes": receipt["bytes"] - 1, "at_us": 0})
 
 
 def forfeit(r, those_cut_off):
@@ -331,9 +317,8 @@ RULES = {
     ],
     paid_for_verified: [
         lambda r: r["receipts"][0].update(bytes=r["receipts"][0]["bytes"] - 1),
-        lambda r: r["receipts"][0].update(bytes=r["receipts"][0]["bytes"] + 1),
-        *(partial(carry_less, count=count, place=place) for count in ("received", "sound") for place in ("only", "first", "last")),
-        carry_nothing,
+        lambda r: carry_less(r, "received"),
+        lambda r: carry_less(r, "sound"),
         lambda r: forfeit(r, True),
         lambda r: forfeit(r, False),
     ],

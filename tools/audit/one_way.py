@@ -16,7 +16,7 @@ from namespace import nft
 
 SCENARIO = Path(__file__).resolve().with_name("one_way.toml")
 
-# The message type is the UDP packet's 22nd byte (docs/internals/protocols.md); wire.xml numbers Beat 43 and Ack 44.
+# The message type is the UDP packet's 22nd byte (docs/protocols.md); wire.xml numbers Beat 43 and Ack 44.
 LOSSES = {
     "all it sends": "udp sport {port}",
     "all it is sent": "udp dport {port}",

@@ -24,9 +24,9 @@ class Story:
         with self.phase("publish", edition=edition):
             self.cluster.command("publish", playlist, "--title", "film", *options)
 
-    def set_cap(self, mbps, *options):
+    def set_cap(self, mbps):
         with self.phase("set cap", mbps=mbps):
-            self.cluster.command("set", "--cap-mbps", mbps, *options)
+            self.cluster.command("set", "--cap-mbps", mbps)
 
     def settle(self, label):
         self.cluster.settle(label, self.boxes)
@@ -164,7 +164,7 @@ class Story:
         stale, current = cluster.schedulers
         sleep(1)
         stale.kill()
-        self.set_cap(LOW_CAP_MBPS, "--allow-silent")
+        self.set_cap(LOW_CAP_MBPS)
         others = [*cluster.control, *cluster.ledger, current]
         with self.phase("stale restart"):
             for node in others:

@@ -1,4 +1,4 @@
-"""Holds what live players saw in each trial of tools/two-sites against docs/internals/live.md."""
+"""Holds what live players saw in each trial of tools/two-sites against docs/publishing.md."""
 import itertools
 import json
 import re

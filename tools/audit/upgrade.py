@@ -2,7 +2,6 @@
 import hashlib
 import math
 import shutil
-import subprocess
 from collections import Counter
 from time import sleep
 
@@ -28,8 +27,6 @@ class Story:
         self.homes = [cluster.box(f"home-{n}", "--slots", 0) for n in range(2)]
         self.viewers, self.off = Viewers(self.record, self.homes), []
         self.tv, self.ended = Channel(cluster, "tv"), Channel(cluster, "ended")
-        self.earlier = cluster.program
-        self.same_protocol = "0.2.0" not in subprocess.check_output([self.earlier, "--version"], text=True)
 
     def publish(self, title, *options):
         playlist = write_package(self.cluster.out / title, EDITIONS[title])
@@ -106,13 +103,8 @@ class Story:
             self.print_period("new ledger", period)
         cluster.program = earlier
 
-    def end_old_viewers(self, last, boxes):
-        last.kill()
-        sent = sum(origin.metrics()[EGRESS] for origin in self.cluster.origins if origin.program == LAUNCHER)
-        self.record.add("handover", bytes=sent, copies={box.name: box.metrics()["home_copies_total"] for box in boxes})
-
     def upgrade_running(self):
-        """Servers go before homes. Homes of 0.2.0 talk only to schedulers and origins of their own protocol, so half of those go after them."""
+        """Homes talk only to schedulers and origins of their own version, so half of those go before them, and half after."""
         cluster, origins, schedulers = self.cluster, self.cluster.origins, self.cluster.schedulers
         on = [box for box in self.boxes if box not in self.off]
         homes = [node for pair in zip(on, self.homes) for node in pair]
@@ -122,14 +114,11 @@ class Story:
         with self.phase("upgrade control and the ledger"):
             self.migrate()
             self.tv.watch("after the migration", self.homes)
-        rest = [origins[1], schedulers[1]]
-        for node in [origins[0], schedulers[0], *(rest + homes if self.same_protocol else homes + rest)]:
+        for node in [origins[0], schedulers[0], *homes, origins[1], schedulers[1]]:
             with self.phase(f"upgrade {node.name}"):
                 drain = ["drain", "--region", "local", "--index", node.name[-1]] if node is schedulers[1] else None
                 if drain:
                     cluster.command(*drain)
-                if node is homes[-1]:
-                    self.end_old_viewers(node, on)
                 self.replace(node)
                 if drain:
                     cluster.command(*drain, "--undo")
@@ -166,16 +155,11 @@ class Story:
         self.record.add("egress", bytes=sum(origin.metrics()[EGRESS] for origin in cluster.origins))
         for origin in cluster.origins:
             origin.kill()
-        new, old = cluster.box("home-new", "--slots", 0), cluster.box("home-old", "--slots", 0)
-        old.program = self.earlier
-        self.viewers.homes = [new, old] if self.same_protocol else [new]
-        for home in self.viewers.homes:
-            home.start()
+        self.viewers.homes = [cluster.box("home-new", "--slots", 0)]
+        self.viewers.homes[0].start()
         cluster.wait_ready(*self.viewers.homes)
         with self.phase("new, without origins"):
             self.viewers.play(paths("high"), 10)
-        if self.same_protocol:
-            self.viewers.homes.pop().kill()
         self.take_stock("after")
         for origin in cluster.origins:
             origin.start()
@@ -300,13 +284,7 @@ def receipts_are_kept(r):
 
 
 def refetched(r):
-    """What upgraded origins sent, but for the time of old viewers, where only upgraded ones count.
-
-    An old viewer goes to an origin for up to half a minute after a box or a scheduler restarts, whatever the caches hold."""
-    handover = r["handover"][0]
-    since = {span["name"].removeprefix("upgrade "): span["began"] for span in r["phase"]}
-    early = [q for q in r["request"] if since.get(q["node"], math.inf) < q["began"] < handover["at"] and source(q) in ("central", "mixed")]
-    return r["egress"][0]["bytes"] - handover["bytes"] + sum(RUNGS[q["path"].split("/")[0]] for q in early)
+    return r["egress"][0]["bytes"]
 
 
 def caches_are_kept(r):
@@ -314,12 +292,6 @@ def caches_are_kept(r):
     for label, rows in group(r["stock"], "label").items():
         if lacking := {path for rung in RUNGS for path in paths(rung)}.difference(*(row["paths"] for row in rows)):
             yield f"{label} the upgrade, no box held {len(lacking)} of the segments"
-    for before in group(r["stock"], "label")["before"]:
-        node, held = before["node"], set(before["paths"])
-        if lost := held.difference(first(r["stock"], label="after", node=node)["paths"]):
-            yield f"{node} lost {len(lost)} of its segments"
-        if (copies := r["handover"][0]["copies"].get(node, 0)) > SEGMENTS * len(RUNGS) - len(held):
-            yield f"{node} held {len(held)} segments, and copied {copies:.0f}"
     if refetched(r) > SEGMENTS * sum(RUNGS.values()) / 20:
         yield f"the origin sent {refetched(r):.0f} bytes, of a title of {SEGMENTS * sum(RUNGS.values())}"
     yield from (show(q) for q in during(r, "new, with origins") if q["status"] != 200)
@@ -342,7 +314,6 @@ def summary(r):
     return {
         "while_upgrading": dict(Counter(f"{q['status']} {source(q)}" for q in upgrading(r))),
         "held": [int(held["receipts"]) for held in r["held"]],
-        "origin_bytes_with_old_viewers": r["handover"][0]["bytes"],
         "origin_bytes_after": refetched(r),
         "missing": [(round(q["at"] - q["began"], 2), q["text"].strip()) for q in missing(r)],
         "tries": [t["count"] for t in r["tries"]],
@@ -364,10 +335,6 @@ RULES = {
     ids_are_kept: [lambda r: r["box"][0].update(id="1")],
     periods_are_kept: [lambda r: r["period"][0]["rows"].pop(), lambda r: r["period"][-1]["rows"].pop(), lambda r: r["csv"][0].update(text="")],
     receipts_are_kept: [lambda r: shift_receipts(r, -1000), lambda r: shift_receipts(r, 1), lambda r: shift_receipts(r, 1, "replayed")],
-    caches_are_kept: [
-        lambda r: r["egress"][0].update(bytes=10**10),
-        lambda r: r["stock"][-1]["paths"].clear(),
-        lambda r: r["handover"][0].update(copies=dict.fromkeys(r["handover"][0]["copies"], 10**4)),
-    ],
+    caches_are_kept: [lambda r: r["egress"][0].update(bytes=10**10)],
     missing_is_refused: [lambda r: missing(r)[0].update(at=math.inf), lambda r: r["tries"][0].update(count=1900)],
 }

@@ -1,6 +1,5 @@
 """A real cluster on the hop, real `box` processes in the homes, and players that use their gateways."""
 import collections
-import functools
 import itertools
 import json
 import os
@@ -42,12 +41,12 @@ def playlist(first, end, segment_s):
 
 
 class Cluster:
-    def __init__(self, program, folder, ipv6, uptime_s=0, origins=1):
+    def __init__(self, program, folder, ipv6, uptime_s=0):
         self.uptime_s = uptime_s
         self.program, self.folder, self.path = program, folder, folder / "cluster"
-        self.homes, self.starts = itertools.count(), {}
+        self.homes = itertools.count()
         host = json.dumps([SERVER_IPV4, SERVER_IPV6] if ipv6 else SERVER_IPV4)
-        roles = {"control": (7000, 3), "ledger": (7200, 3), "origin": (ORIGIN_PORT, origins), "region.scheduler": (SHARD_PORTS[0], len(SHARD_PORTS))}
+        roles = {"control": (7000, 3), "ledger": (7200, 3), "origin": (ORIGIN_PORT, 1), "region.scheduler": (SHARD_PORTS[0], len(SHARD_PORTS))}
         toml = '[central]\ncap_mbps = 400\n[[region]]\nname = "town"\n'
         for role, (port, count) in roles.items():
             toml += "".join(f"[[{role}]]\nhost = {host}\nport = {port + 10 * index}\n" for index in range(count))
@@ -57,9 +56,7 @@ class Cluster:
             command = ["scheduler", "--region", "town"] if "." in role else [role]
             for index in range(count):
                 flags = ORIGIN_FLAGS if role == "origin" else SERVER_FLAGS
-                name = f"{command[0]}-{index}"
-                self.starts[name] = functools.partial(self.start, name, [*command, "--cluster", self.path, "--index", index], flags)
-        self.servers = {name: start() for name, start in self.starts.items()}
+                self.start(f"{command[0]}-{index}", [*command, "--cluster", self.path, "--index", index], flags)
 
     def start(self, name, args, flags="", prefix=()):
         with (self.folder / f"{name}.log").open("ab") as log:

@@ -47,8 +47,7 @@ public final class BoxProcess implements AutoCloseable {
 
     private BoxProcess(Resources resources, BoxSettings settings) throws IOException {
         this.resources = resources;
-        JoinFile shared = JoinFile.read(settings.joinFile());
-        JoinFile join = settings.token() == null ? shared : settings.token().putInto(shared);
+        JoinFile join = JoinFile.read(settings.joinFile());
         checkReachable(settings.listen(), join);
         Loop loop = resources.add(new Loop("box"));
         DatagramSocket socket = DatagramSocket.bind(loop, settings.listen());
@@ -83,10 +82,8 @@ public final class BoxProcess implements AutoCloseable {
                 title -> directory.listing().fallback(title),
                 () -> directory.listing().leavesOut(host.id()),
                 directory.played());
-        Gateway gateway = settings.gateway() == null
-                ? null
-                : resources.add(
-                        Gateway.start(settings.gateway(), fetcher, pilot, dataDir.resolve("live-players.json")));
+        Gateway gateway =
+                settings.gateway() == null ? null : resources.add(Gateway.start(settings.gateway(), fetcher, pilot));
         if (gateway != null) {
             Thread.ofPlatform().daemon().name("warm-up").start(WarmUp::run);
         }

@@ -30,10 +30,6 @@ final class BoxSeries {
             case SOURCES_BROKEN -> counter("home_sources_broken", "Transfers that broke off.");
             case SOURCES_CORRUPT -> counter("home_sources_corrupt", "Transfers with bytes that failed verification.");
             case SOURCES_TURNED_AWAY -> counter("home_sources_turned_away", "Requests that a source turned away.");
-            case CENTRAL_STARTING -> centralBytes("starting");
-            case CENTRAL_NO_HOLDER -> centralBytes("no_holder");
-            case CENTRAL_UNREACHABLE -> centralBytes("unreachable");
-            case CENTRAL_BUSY -> centralBytes("busy");
             case TERMS -> counter("home_terms", "Times that this box joined a shard.");
             case RUNS -> counter("home_runs", "Grants that this box took up.");
             case UPLOADS -> counter("home_uploads", "Leases honoured.");
@@ -88,13 +84,5 @@ final class BoxSeries {
             case OVER_LIMIT -> "over_limit";
             case REVOKED -> "revoked";
         };
-    }
-
-    private static Series centralBytes(String cause) {
-        return counter(
-                "home_central_bytes",
-                "Bytes that the viewer took from origins, by why no box sent them.",
-                "cause",
-                cause);
     }
 }

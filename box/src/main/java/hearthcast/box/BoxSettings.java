@@ -1,7 +1,6 @@
 package hearthcast.box;
 
 import hearthcast.box.gateway.GatewaySettings;
-import hearthcast.client.enrolment.DeviceToken;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +20,4 @@ public record BoxSettings(
         long listen,
         @Nullable GatewaySettings gateway,
         @Nullable InetSocketAddress metrics,
-        Household household,
-        @Nullable DeviceToken token) {
-    /** For a box that enrols with the join file's shared token. */
-    public BoxSettings(
-            Path joinFile,
-            Path dataDir,
-            @Nullable String region,
-            long listen,
-            @Nullable GatewaySettings gateway,
-            @Nullable InetSocketAddress metrics,
-            Household household) {
-        this(joinFile, dataDir, region, listen, gateway, metrics, household, null);
-    }
-}
+        Household household) {}

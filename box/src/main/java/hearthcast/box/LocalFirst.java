@@ -6,7 +6,7 @@ import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.transport.media.TitleCipher;
+import hearthcast.protocol.transfer.Segment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,24 +25,17 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
 
     private CompletableFuture<Fetched> fromEither(
             long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
-        Title title = catalog().title(SegmentKey.title(segment));
-        if (cache == null
-                || isRevoked()
-                || !cache.has(segment)
-                || title == null
-                || title.embargo().isHeld()) {
+        if (cache == null || isRevoked() || !cache.has(segment) || catalog().title(SegmentKey.title(segment)) == null) {
             return fromNetwork(segment, deadline, startup, mayDowngrade);
         }
         onPlayedFromCache(segment);
         long dueNs = System.nanoTime() + deadline.toNanos();
-        CompletableFuture<Optional<byte[]>> read = new CompletableFuture<>();
-        cache.read(
-                segment,
-                stored -> read.complete(Optional.ofNullable(
-                        stored == null ? null : TitleCipher.open(title, segment, stored.content()))));
+        CompletableFuture<Optional<Segment>> read = new CompletableFuture<>();
+        cache.read(segment, stored -> read.complete(Optional.ofNullable(stored)));
         return read.completeOnTimeout(Optional.empty(), deadline.toNanos() / DISK_PARTS, TimeUnit.NANOSECONDS)
                 .thenCompose(stored -> stored.isPresent()
-                        ? CompletableFuture.completedFuture(new Fetched(segment, stored.get(), Fetched.From.CACHE))
+                        ? CompletableFuture.completedFuture(
+                                new Fetched(segment, stored.get().content(), Fetched.From.CACHE))
                         : fromNetwork(
                                 segment,
                                 Duration.ofNanos(Math.max(1, dueNs - System.nanoTime())),

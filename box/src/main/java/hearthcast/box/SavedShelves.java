@@ -67,7 +67,7 @@ final class SavedShelves {
         keys.forEach(key -> masks.put(Shelf.of(key), -1));
     }
 
-    /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment or its lowest tier. */
+    /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment or a lower tier. */
     void keepComplete(LongPredicate isStored) {
         for (Map.Entry<Integer, Integer> shelf : masks.entrySet()) {
             int complete = 0;
@@ -78,7 +78,7 @@ final class SavedShelves {
                     complete |= bit;
                     left &= ~bit;
                 } else {
-                    left &= ~Shelf.withDependants(bit);
+                    left &= ~Shelf.titleCells(Integer.numberOfTrailingZeros(bit) / Shelf.TIERS);
                 }
             }
             shelf.setValue(complete);

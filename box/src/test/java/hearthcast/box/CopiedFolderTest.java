@@ -11,9 +11,9 @@ import hearthcast.core.ledger.Balance;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.wire.Inbound;
@@ -143,7 +143,7 @@ class CopiedFolderTest implements Wiring {
         Mac mac = new Mac();
         mac.useMasterKey(cluster.dir().initialKeyring(), 0);
         long mint = mac.mintRun(box, term, grant, holder, Worth.of(RECEIPT_BYTES, 32), 1, false);
-        int number = GrantNumbers.number(grant, 0);
+        int number = Run.number(grant, 0);
         mac.useHomeKey(cluster.dir().initialKeyring(), 0, holder);
         try (FileReceiptStore receipts = FileReceiptStore.open(data.resolve("receipts"))) {
             receipts.add(new Receipt(

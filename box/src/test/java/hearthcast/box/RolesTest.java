@@ -189,7 +189,7 @@ class RolesTest {
                 .hasMessageContaining("already published");
         assertThatThrownBy(() -> cluster.publisher().put(List.of(TestSegments.segment(key + 9, 5))))
                 .hasMessageContaining("not signed");
-        try (AdminClient tokenless = cluster.dir().asServer()) {
+        try (AdminClient tokenless = AdminClient.server(cluster.dir())) {
             assertThatThrownBy(() ->
                             tokenless.send(cluster.origin(), "PUT", "/origin/segments", SegmentCodec.encode(genuine)))
                     .hasMessageContaining("token");
@@ -232,7 +232,7 @@ class RolesTest {
             DiskCache cache = resources.add(new DiskCache(
                     folder.resolve("cache"), 10_000_000, home.directory().verifier(), home::catalog));
             LocalFirst player = new LocalFirst(home, cache, new BoxMetrics(null, home, null, loop));
-            AdminClient admin = resources.add(cluster.dir().asServer());
+            AdminClient admin = resources.add(AdminClient.server(cluster.dir()));
             for (long key : List.of(SegmentKey.of(current, 0, 0), SegmentKey.of(old, 0, 0))) {
                 cache.put(key, cluster.sign(key, Neighbourhood.content(key)));
                 assertThat(fetch(player, key).from()).isEqualTo(Fetched.From.CACHE);

@@ -1,5 +1,6 @@
 package hearthcast.box;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.CreditLog;
@@ -9,7 +10,6 @@ import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.SubmitDecoder;
 import hearthcast.protocol.wire.Inbound;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.LoopEnv;

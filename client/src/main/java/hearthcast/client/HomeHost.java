@@ -6,9 +6,6 @@ import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.client.enrolment.Enrolment;
-import hearthcast.client.viewing.CentralCauses;
-import hearthcast.client.viewing.RecentViewing;
-import hearthcast.client.viewing.ViewTally;
 import hearthcast.core.Home;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
@@ -24,7 +21,6 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Transport;
-import hearthcast.transport.media.TitleCipher;
 import hearthcast.transport.media.VerifyingTransport;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -61,7 +57,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private static final int MAX_OPEN_REQUESTS = 1_024;
 
     private static final int OVER_LIMIT_RETRY_MS = 1_000;
-    private static final int HELD_RETRY_MS = 2_000;
 
     /** The core may give these with no jitter. */
     private static final Set<Refusal> FIXED_WAITS = Set.of(Refusal.UNKNOWN_TITLE, Refusal.REVOKED, Refusal.OVER_LIMIT);
@@ -92,7 +87,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     private final Loop loop;
-    private final CentralCauses centralCauses = new CentralCauses();
     private final RoutedSocket socket;
     private final OwnNat nat;
     private final JoinFile join;
@@ -209,11 +203,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
         Pending<Fetched> pending = track();
         long dueUs = askedUs + TimeUnit.MICROSECONDS.convert(deadline);
+        Request request = new Request(pending, dueUs, call);
         int title = SegmentKey.title(segment);
-        Request request = new Request(pending, title, dueUs, call);
-        Title listed = catalog().title(title);
-        if (directory.listing().knows(title) && !isHeld(listed)) {
-            if (listed == null) {
+        if (directory.listing().knows(title)) {
+            if (catalog().title(title) == null) {
                 directory.refreshSoon();
             }
             loop.execute(request::ask);
@@ -320,10 +313,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         nat.close();
     }
 
-    private static boolean isHeld(@Nullable Title title) {
-        return title != null && title.embargo().isHeld();
-    }
-
     /** For a title that no server has said anything about. */
     static RefusedException unanswered() {
         return refusal(Refusal.NO_SCHEDULER, (int) DirectoryOffer.MIN_POLL_MS);
@@ -346,7 +335,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (home().region().shards().contains(from)) {
+        if (directory.topology().regions().get(HomeId.region(id())).shards().contains(from)) {
             schedulers.onHeard();
         }
         home().onDatagram(datagram, length, from);
@@ -361,7 +350,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     /** Neighbours in the ring never share a process. */
     private void greetShards(int count) {
         HomeLink link = Objects.requireNonNull(core).link;
-        List<Long> shards = home().region().shards();
+        List<Long> shards = link.ownRegion().shards();
         for (int left = count; left > 0; left--) {
             new Reach(link, 0).hello(shards.get(Math.floorMod(id() + greetings++, shards.size())), false);
         }
@@ -437,31 +426,21 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     /** A fetch as one core was given it. What a core says after it has been replaced is ignored. */
     private final class Request implements Requester {
         private final Pending<Fetched> pending;
-        private final int title;
         private final long dueUs;
         private final ObjIntConsumer<Requester> call;
 
-        /** As it was listed when the core was asked. It may be unpublished before the segment is in. */
-        private @Nullable Title asked;
-
         /** @param call gives it to the current core, with the microseconds that are left */
-        Request(Pending<Fetched> pending, int title, long dueUs, ObjIntConsumer<Requester> call) {
-            this.title = title;
+        Request(Pending<Fetched> pending, long dueUs, ObjIntConsumer<Requester> call) {
             this.pending = pending;
             this.dueUs = dueUs;
             this.call = call;
         }
 
         Request again() {
-            return new Request(pending, title, dueUs, call);
+            return new Request(pending, dueUs, call);
         }
 
         void ask() {
-            asked = catalog().title(title);
-            if (isHeld(asked)) {
-                pending.fail(refusal(Refusal.NOT_PUBLISHED, HELD_RETRY_MS));
-                return;
-            }
             atCore.add(this);
             call.accept(this, (int) Math.max(0, dueUs - Loop.nowUs()));
         }
@@ -471,24 +450,14 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             if (!atCore.remove(this)) {
                 return;
             }
-            Title listed = catalog().title(title);
-            Title edition = listed != null ? listed : asked;
-            byte[] published = edition == null ? null : TitleCipher.open(edition, segment, content.content());
-            if (published == null) {
-                pending.fail(refusal(Refusal.NOT_PUBLISHED, HELD_RETRY_MS));
-                return;
-            }
             Fetched.From from = centralBytes == 0
                     ? Fetched.From.PEER
                     : centralBytes < content.content().length ? Fetched.From.MIXED : Fetched.From.CENTRAL;
             if (!pending.result.isDone()) {
                 directory.played().add(Played.Count.PEER, content.content().length - centralBytes);
                 directory.played().add(Played.Count.CENTRAL, centralBytes);
-                RecentViewing viewing = directory.played().viewing();
-                viewing.add(SegmentKey.title(segment), ViewTally.PEER_BYTES, content.content().length - centralBytes);
-                viewing.add(SegmentKey.title(segment), centralCauses.leading(home().counters()), centralBytes);
             }
-            pending.complete(new Fetched(segment, published, from, centralBytes));
+            pending.complete(new Fetched(segment, content.content(), from, centralBytes));
         }
 
         @Override

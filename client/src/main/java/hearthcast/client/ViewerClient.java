@@ -3,7 +3,6 @@ package hearthcast.client;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.Excerpt;
-import hearthcast.client.enrolment.DeviceToken;
 import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Catalog;
@@ -53,16 +52,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
      * @throws BadInput if the join file, folder or region cannot be used
      */
     public static ViewerClient connect(Path joinFile, Path dataDir, @Nullable String region) throws IOException {
-        return connect(JoinFile.read(joinFile), dataDir, region);
-    }
-
-    /** The same for a device that has a token of its own, in this file. */
-    public static ViewerClient connect(Path joinFile, Path tokenFile, Path dataDir, @Nullable String region)
-            throws IOException {
-        return connect(DeviceToken.read(tokenFile).putInto(JoinFile.read(joinFile)), dataDir, region);
-    }
-
-    private static ViewerClient connect(JoinFile join, Path dataDir, @Nullable String region) throws IOException {
+        JoinFile join = JoinFile.read(joinFile);
         return Resources.opening(resources -> new ViewerClient(resources, join, dataDir, region));
     }
 

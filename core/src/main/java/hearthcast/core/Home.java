@@ -5,9 +5,7 @@ import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
 import hearthcast.core.box.Postponed;
 import hearthcast.core.catalog.Directory;
-import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
@@ -29,11 +27,9 @@ import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.HelloDecoder;
 import hearthcast.protocol.message.PunchDecoder;
-import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.SubscribeDecoder;
 import hearthcast.protocol.message.WelcomeDecoder;
-import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
@@ -53,10 +49,6 @@ public final class Home implements Node, Viewer, Source {
 
     /** What a box offers, and what it keeps on disk. */
     public record Box(Offer offer, Cache cache, UptimeHistory history, ReceiptStore receipts) {}
-
-    /** What a household that changed its program could use as it liked. The simulator's cheats do. */
-    public record Insides(
-            HomeLink link, Asker asker, @Nullable Outbox outbox) {}
 
     public Home(
             Env env,
@@ -109,9 +101,6 @@ public final class Home implements Node, Viewer, Source {
             return onPeerMessage(inbound, from);
         } else if (!inbound.isSealed(link.mac())) {
             return false;
-        } else if (inbound.type() == ResideDecoder.TEMPLATE_ID) {
-            link.residence().onTold(inbound.read(new ResideDecoder()).region(), link.nowUs());
-            return true;
         } else if (inbound.type() == WelcomeDecoder.TEMPLATE_ID) {
             WelcomeDecoder welcome = inbound.read(new WelcomeDecoder());
             reach.onWelcome(welcome);
@@ -204,16 +193,6 @@ public final class Home implements Node, Viewer, Source {
         }
     }
 
-    /**
-     * Has the box offer a segment that its household has just played. Only the simulator calls this, for {@code viewers.serve}:
-     * it gained nothing there, and would write all that is watched to the flash. See journal/premiere.md.
-     */
-    public void onPlayed(long segment, Segment content) {
-        if (box != null) {
-            box.onPlayed(segment, content);
-        }
-    }
-
     /** The cache found this segment damaged, or could not write it. The box stops offering it. */
     public void onLost(long segment) {
         if (box != null) {
@@ -239,15 +218,6 @@ public final class Home implements Node, Viewer, Source {
     /** Whether it lends nothing because another box lends under its id. Any thread may ask. */
     public boolean hasTwin() {
         return box != null && box.hasTwin();
-    }
-
-    /** The one whose shards it turns to. */
-    public Region region() {
-        return link.ownRegion();
-    }
-
-    public Insides insides() {
-        return new Insides(link, asker, box == null ? null : box.outbox());
     }
 
     public Counters<HomeCounter> counters() {

@@ -15,9 +15,9 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Grant;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
@@ -136,8 +136,8 @@ class GrantsTest {
     void aGrantEarnsNoMoreThanWasGranted() {
         Granted granted = holder.meet(SEGMENT);
         long mint = granted.grant.mint();
-        for (int turn = 0; turn < 2 * GrantNumbers.MAX_LEASES; turn++) {
-            granted.leases = turn % GrantNumbers.MAX_LEASES;
+        for (int turn = 0; turn < 2 * Run.MAX_LEASES; turn++) {
+            granted.leases = turn % Run.MAX_LEASES;
             Bid bid = holder.bid(granted, SEGMENT);
             if (bid.isLeased()) {
                 bid.prove(Stage.SEGMENT_BYTES);
@@ -145,16 +145,15 @@ class GrantsTest {
         }
         assertThat(stage.receipts)
                 .map(Receipt::number)
-                .isEqualTo(IntStream.range(0, GrantNumbers.leases(mint))
-                        .mapToObj(index -> GrantNumbers.number(granted.grant.number(), index))
+                .isEqualTo(IntStream.range(0, Run.leases(mint))
+                        .mapToObj(index -> Run.number(granted.grant.number(), index))
                         .toList());
     }
 
     @Test
     void aGrantIsWorthLessThanThreeTimesItsRun() {
         long mint = holder.grant(SEGMENT).grant.mint();
-        assertThat(GrantNumbers.leases(mint) * GrantNumbers.leaseBytes(mint))
-                .isLessThan(3L * Shelf.RUN * Stage.SEGMENT_BYTES);
+        assertThat(Run.leases(mint) * Run.leaseBytes(mint)).isLessThan(3L * Shelf.RUN * Stage.SEGMENT_BYTES);
     }
 
     @Test

@@ -15,7 +15,7 @@ import hearthcast.core.scheduler.Months;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Tuning;
-import hearthcast.protocol.auth.GrantNumbers;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.BeatDecoder;
 import hearthcast.protocol.message.HelloDecoder;
@@ -132,7 +132,7 @@ class MembershipTest {
         Accounts accounts = stage.ledger();
         stage.transport.script = Scripted::flow;
         stage.lend(1, 1);
-        Months.skipToGrant(shards.get(home), BOX, GrantNumbers.grant(Integer.MAX_VALUE) - 1);
+        Months.skipToGrant(shards.get(home), BOX, Run.grant(Integer.MAX_VALUE) - 1);
         stage.runMs(20_000);
         for (int serial = 50; serial < 55; serial++) {
             Ending ending = Ending.request(stage.viewer(serial));

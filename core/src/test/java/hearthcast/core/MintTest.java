@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.auth.Worth;
 import java.util.List;
@@ -28,16 +28,15 @@ class MintTest {
     void aLeaseIsWorthItsTracksLargestSegment() {
         Ticket lease = lease(3_000_000);
 
-        assertThat(mac.isRunMint(
-                        lease.box(), lease.term(), GrantNumbers.grant(lease.number()), lease.holder(), lease.mint()))
+        assertThat(mac.isRunMint(lease.box(), lease.term(), Run.grant(lease.number()), lease.holder(), lease.mint()))
                 .isTrue();
-        assertThat(GrantNumbers.leaseBytes(lease.mint())).isBetween(3_000_000L, 3_375_000L);
-        assertThat(GrantNumbers.isForCopy(lease.mint())).isFalse();
+        assertThat(Run.leaseBytes(lease.mint())).isBetween(3_000_000L, 3_375_000L);
+        assertThat(Run.isForCopy(lease.mint())).isFalse();
     }
 
     @Test
     void aLeaseOnATitleOfTheFirstVersionIsWorthTheLargestSegmentThatCanBeSigned() {
-        assertThat(GrantNumbers.leaseBytes(lease(0).mint())).isEqualTo(Worth.UNKNOWN_SEGMENT_BYTES);
+        assertThat(Run.leaseBytes(lease(0).mint())).isEqualTo(Worth.UNKNOWN_SEGMENT_BYTES);
     }
 
     @Test

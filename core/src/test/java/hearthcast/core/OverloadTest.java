@@ -1,10 +1,8 @@
 package hearthcast.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -14,7 +12,6 @@ class OverloadTest {
     private static final double UNLIMITED = 1e9;
 
     @ParameterizedTest
-    @Execution(CONCURRENT)
     @CsvSource({"50, 1.2", "50, 2", "50, 3", "250, 1.2", "250, 2", "250, 3", "2000, 1.2", "2000, 2", "2000, 3"})
     void serviceFallsNoFurtherThanCapacityAndReturnsWithIt(int queueMs, double overload) {
         Evening.Period squeezed = squeezeAndRelease(new Evening(queueMs * 1_000L, true), overload);
@@ -22,7 +19,6 @@ class OverloadTest {
     }
 
     @ParameterizedTest
-    @Execution(CONCURRENT)
     @CsvSource({"50, 1.2", "50, 3", "250, 1.2", "250, 3", "2000, 1.2", "2000, 3"})
     void homesHoldBackWhenOnlyTransfersAreHeldUp(int queueMs, double overload) {
         squeezeAndRelease(new Evening(queueMs * 1_000L, false), overload);

@@ -11,10 +11,10 @@ import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.protocol.HomeCounter;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -165,7 +165,7 @@ class PreemptionTest {
             stage.runMs(3_980);
         }
         assertThat(viewer.counters().get(HomeCounter.SOURCES_TURNED_AWAY))
-                .isGreaterThan(GrantNumbers.leases(granted.grant.mint()));
+                .isGreaterThan(Run.leases(granted.grant.mint()));
         held.upload.end(Proof.NONE);
         Ending ending = Ending.request(viewer);
         stage.runMs(4_000);

@@ -368,21 +368,6 @@ class RelaysTest {
         assertThatRelaysCarryTheTopRung();
     }
 
-    @Test
-    void aViewerWhoseRelaysHaveJustLackedTheTopRungDoesNotPromiseItUnseen() {
-        stage.transport.originLacks = segment -> SegmentKey.track(segment) == 0 && SegmentKey.sequence(segment) == 110;
-        join(8);
-        viewers.forEach(viewer -> viewer.readAhead(12_000_000));
-        publish(8, 4_000);
-        assertThat(viewers).anyMatch(viewer -> viewer.outlook(LIVE + edge + 1) == 0);
-
-        publish(6, 4_000);
-        assertThat(viewers).noneMatch(viewer -> viewer.outlook(LIVE + edge + 1) == 0);
-
-        publish(10, 4_000);
-        assertThat(viewers).anyMatch(viewer -> viewer.outlook(LIVE + edge + 1) == 0);
-    }
-
     private void assertThatRelaysCarryTheTopRung() {
         stage.transport.transfers.clear();
         publish(4, 4_000);

@@ -48,13 +48,8 @@ final class ScriptedTransport implements Transport, Assembly {
             return started && provenBytes < 0 && !ended;
         }
 
-        /** Whether its source would go on sending, too. */
-        boolean isHonoured() {
-            return isOpen() && !cutOff;
-        }
-
         void complete() {
-            if (isHonoured()) {
+            if (isOpen() && !cutOff) {
                 chunks = end - first;
                 finish(End.COMPLETE);
             }
@@ -68,7 +63,7 @@ final class ScriptedTransport implements Transport, Assembly {
         void flow(long bytesPerS) {
             int bytes = (int) Math.min(segmentBytes() / Chunks.COUNT, bytesPerS / 40);
             stage.after(1_000_000L * bytes / bytesPerS, () -> {
-                if (isHonoured() && stage.isServing(ticket)) {
+                if (isOpen() && !cutOff && stage.isServing(ticket)) {
                     receive(bytes);
                     flow(bytesPerS);
                 }
@@ -133,7 +128,7 @@ final class ScriptedTransport implements Transport, Assembly {
                 return;
             }
             arrived = true;
-            upload = stage.open(address, ticket, first, first + ticket.chunks(), () -> {
+            upload = stage.open(ticket, first, first + ticket.chunks(), () -> {
                 cutOff = true;
                 stage.path.accept(() -> finish(End.BROKEN));
             });

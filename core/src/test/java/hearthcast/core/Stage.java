@@ -11,7 +11,6 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
 import hearthcast.core.catalog.Track;
-import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.CreditLog;
 import hearthcast.core.ledger.Front;
@@ -57,7 +56,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -141,11 +139,9 @@ final class Stage implements Directory {
     final Set<Integer> doubters = new HashSet<>();
 
     Topology topology;
-    IspTable isps = IspTable.NONE;
 
     private final Map<Long, Host> hosts = new HashMap<>();
     private final Map<Long, Source> sources = new HashMap<>();
-    private final Map<Long, Source> otherOrigins = new HashMap<>();
     private final SlotCheck slots = new SlotCheck();
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
@@ -205,11 +201,6 @@ final class Stage implements Directory {
         return catalog;
     }
 
-    @Override
-    public IspTable isps() {
-        return isps;
-    }
-
     /** Starts a shard, in place of any that had the address. */
     Shard shard(long address) {
         int place = topology.regions().getFirst().shards().indexOf(address);
@@ -228,25 +219,10 @@ final class Stage implements Directory {
     /** Of those listed, only {@link #ORIGIN} runs. */
     Origin origin(long capBytesPerS, List<Long> listed) {
         topology = new Topology(topology.regions(), listed, topology.ledgerGroups(), true);
-        Origin origin = startOrigin(ORIGIN, capBytesPerS);
+        Origin origin =
+                start(ORIGIN, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
         sources.put(HomeId.ORIGIN, origin);
         return origin;
-    }
-
-    /** Starts so many origins, each with this share of the cap, and returns their addresses. */
-    List<Long> origins(int count, long shareBytesPerS) {
-        List<Long> listed =
-                LongStream.range(0, count).mapToObj(nth -> ORIGIN + 10 * nth).toList();
-        origin(shareBytesPerS, listed);
-        for (long address : listed.subList(1, count)) {
-            otherOrigins.put(address, startOrigin(address, shareBytesPerS));
-            transport.mirrors.add(address);
-        }
-        return listed;
-    }
-
-    Origin startOrigin(long address, long capBytesPerS) {
-        return start(address, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
     }
 
     /** Starts a ledger of one replica, which commits at once. */
@@ -300,12 +276,7 @@ final class Stage implements Directory {
 
     /** Shows a ticket to the latest start of its source. An upload counts until it is ended or its connection is dropped. */
     Source.Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        return open(addressOf(ticket.box()), ticket, first, end, cutOff);
-    }
-
-    /** @param address tells origins apart, which a ticket does not */
-    Source.Upload open(long address, Ticket ticket, int first, int end, Runnable cutOff) {
-        Source source = otherOrigins.getOrDefault(address, sources.get(ticket.box()));
+        Source source = sources.get(ticket.box());
         Source.Upload upload = source.open(ticket, first, end, () -> {
             slots.onStopped(source, ticket);
             cutOff.run();
@@ -388,19 +359,14 @@ final class Stage implements Directory {
                 new Counters<>(HomeCounter.class));
     }
 
-    /** That of the box's latest join. */
-    long term(int serial) {
-        return sent(JoinDecoder.TEMPLATE_ID).reversed().stream()
+    /** Has a box that has joined {@link #SHARD_A} copy this segment's run, as the first to do so. */
+    void order(int serial, long segment) {
+        long term = sent(JoinDecoder.TEMPLATE_ID).reversed().stream()
                 .filter(join -> join.from == address(serial))
                 .findFirst()
                 .orElseThrow()
                 .read(new JoinDecoder())
                 .term();
-    }
-
-    /** Has a box that has joined {@link #SHARD_A} copy this segment's run, as the first to do so. */
-    void order(int serial, long segment) {
-        long term = term(serial);
         Env env = env(SHARD_A);
         ServerLink shard = new ServerLink(env, () -> KEYS);
         OrderEncoder copy = shard.begin(new OrderEncoder())

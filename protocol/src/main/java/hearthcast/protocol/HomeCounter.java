@@ -18,11 +18,6 @@ public enum HomeCounter {
     SOURCES_BROKEN,
     SOURCES_CORRUPT,
     SOURCES_TURNED_AWAY,
-    /** This and the next three are the bytes that a viewer took from origins, by why no box sent them. */
-    CENTRAL_STARTING,
-    CENTRAL_NO_HOLDER,
-    CENTRAL_UNREACHABLE,
-    CENTRAL_BUSY,
     TERMS,
     RUNS,
     UPLOADS,

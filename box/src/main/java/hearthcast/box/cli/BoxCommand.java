@@ -8,7 +8,6 @@ import hearthcast.box.Hours;
 import hearthcast.box.Household;
 import hearthcast.box.gateway.GatewaySettings;
 import hearthcast.client.cluster.JoinFile;
-import hearthcast.client.enrolment.DeviceToken;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.cli.Signals;
 import hearthcast.common.io.Json;
@@ -42,13 +41,6 @@ public final class BoxCommand implements Callable<Integer> {
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its identity, cache and receipts.")
     Path data;
-
-    @Option(
-            names = "--token",
-            paramLabel = "FILE",
-            description = "This device's own token, from `hearthcast tokens`. Default: the shared one in join.json.")
-    @Nullable
-    Path token;
 
     @Option(names = "--region", paramLabel = "NAME", description = "Where to enrol. Default: the first region.")
     @Nullable
@@ -156,8 +148,7 @@ public final class BoxCommand implements Callable<Integer> {
                 Addresses.of(Options.address("--listen", listen)),
                 gatewaySettings(),
                 socket("--metrics", metrics),
-                household,
-                token == null ? null : DeviceToken.read(token)));
+                household));
         System.out.println(Json.MAPPER.writeValueAsString(box.info()));
         return Signals.runUntilSignalled(box::close);
     }

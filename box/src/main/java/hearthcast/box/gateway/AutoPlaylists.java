@@ -46,16 +46,9 @@ final class AutoPlaylists {
         StringBuilder text = new StringBuilder();
         for (PlaylistLine line : PlaylistLine.split(published.text())) {
             boolean isOurs = line.isUri() && Uris.isPlainRelative(line.text().strip());
-            text.append(isOurs ? automatic(line.text()) : withOwnMap(line).text())
-                    .append('\n');
+            text.append(isOurs ? automatic(line.text()) : line.text()).append('\n');
         }
         return Document.of(text.toString());
-    }
-
-    /** Shaka Player skips an initialisation whose URI it has just had, so on the top rung it would decode with a lower one's. */
-    private static PlaylistLine withOwnMap(PlaylistLine line) {
-        String uri = line.tag().equals("EXT-X-MAP") ? line.uri() : null;
-        return uri != null && Uris.isPlainRelative(uri) ? line.withUri(Uris.withQuery(uri, "hearthcast-auto")) : line;
     }
 
     /** A range of a file means other bytes on every rung. */

@@ -27,7 +27,7 @@ final class AutoStreams {
         Target asked = request.target();
         boolean isAuto = asked.isAuto() && !rungs(title, request).lists(asked.file());
         Target target = isAuto ? asked.published() : asked;
-        Found found = titles.find(title, request.withTarget(target));
+        Found found = titles.find(title, new Request(request.head(), target, request.player(), request.patience()));
         if (found instanceof Found.Text(Document document, String query)) {
             if (document.listsPlaylists() && (isAuto || (request.isOfferedAuto() && !hasFallback))) {
                 Rungs rungs = rungs(title, request);
@@ -69,11 +69,7 @@ final class AutoStreams {
             // The gateway cannot tell which rung a player had last, so every segment of an MP4 brings its
             // initialisation.
             ByteArrayOutputStream initialization = new ByteArrayOutputStream();
-            List<Piece> parts = rungs.initialization(pieces.getFirst().track(), lower == null ? name : lower);
-            if (parts == null) {
-                return new Found.Nothing("this segment and its initialisation have left the live window");
-            }
-            for (Piece part : parts) {
+            for (Piece part : rungs.initialization(pieces.getFirst().track(), lower == null ? name : lower)) {
                 initialization.writeBytes(top.playback().initialization(part, request, room));
             }
             return new Found.Chosen(

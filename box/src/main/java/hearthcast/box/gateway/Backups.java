@@ -33,7 +33,7 @@ final class Backups {
         return "{\"VERSION\":1,\"TTL\":%s,\"PATHWAY-PRIORITY\":[\"%s\"]}".formatted(STEERING_LASTS_S, pathways);
     }
 
-    /** A document that cannot name it, or has pathways of its own, is left as it is. */
+    /** A manifest that cannot name it, or has pathways of its own, is left as it is. */
     static Document addTo(Document document, FallbackUrl fallback, Request request) {
         if (request.player() != Player.SCRIPT || !document.listsPlaylists()) {
             return document;

@@ -2,11 +2,9 @@ package hearthcast.box.gateway;
 
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +15,6 @@ final class Contents {
     private final byte @Nullable [] fields;
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
-    private final Map<String, Optional<PartedPlaylist>> parted = new ConcurrentHashMap<>();
 
     /** From {@link TitleIndex#toFields}. */
     Contents(byte[] fields) throws IOException {
@@ -55,15 +52,6 @@ final class Contents {
     boolean isEntrance(String path) {
         return path.equals(index.entry())
                 || index.playlists().values().stream().noneMatch(text -> Document.listsPlaylists(text));
-    }
-
-    @Nullable
-    PartedPlaylist parted(Title title, String path) {
-        return index.playlists().containsKey(path)
-                ? parted.computeIfAbsent(
-                                path, _ -> Optional.ofNullable(PartedPlaylist.of(new Rungs(title, index), path)))
-                        .orElse(null)
-                : null;
     }
 
     @Nullable

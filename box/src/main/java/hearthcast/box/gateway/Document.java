@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hearthcast.client.hls.GatewayLink;
 import hearthcast.client.hls.TitleIndex;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -56,13 +55,6 @@ final class Document {
                         "<$1Location>" + Matcher.quoteReplacement(url.replace("&", "&amp;")) + "</$1Location>$0"));
     }
 
-    /** @param more gets no query */
-    Document followedBy(Document next, String more) {
-        List<GatewayLink> all = new ArrayList<>(links);
-        next.links.forEach(link -> all.add(new GatewayLink(text.length() + link.end(), link.query())));
-        return new Document(text + next.text + more, all, isXml);
-    }
-
     String text() {
         return text;
     }
@@ -77,10 +69,6 @@ final class Document {
 
     boolean listsPlaylists() {
         return listsPlaylists;
-    }
-
-    boolean isMediaPlaylist() {
-        return !isXml && !listsPlaylists;
     }
 
     long heapBytes() {

@@ -90,14 +90,6 @@ final class FileSender {
         return pieces.isEmpty() ? 0 : pieces.getLast().end();
     }
 
-    static From mix(From from, From next) {
-        return from == next || next == From.CACHE ? from : from == From.CACHE ? next : From.MIXED;
-    }
-
-    static String label(From from) {
-        return from.name().toLowerCase(Locale.ROOT);
-    }
-
     void send() throws IOException, InterruptedException, Unavailable {
         String tag = entityTag();
         String expected = request.header("If-Match");
@@ -228,7 +220,8 @@ final class FileSender {
             verified = playback.fetch(piece, request.player(), patience, room);
         }
         playback.requireMatch(piece, verified.fetched().content());
-        from = mix(from, verified.fetched().from());
+        From next = verified.fetched().from();
+        from = from == next || next == From.CACHE ? from : from == From.CACHE ? next : From.MIXED;
         return verified;
     }
 
@@ -255,7 +248,7 @@ final class FileSender {
                 .set("Content-Type", contentType)
                 .set("Cache-Control", secret || mayGrow || isChosen ? "no-store" : "no-cache")
                 .set("ETag", entityTag())
-                .set(Gateway.SOURCE_HEADER, label(from));
+                .set(Gateway.SOURCE_HEADER, from.name().toLowerCase(Locale.ROOT));
     }
 
     private boolean isHead() {

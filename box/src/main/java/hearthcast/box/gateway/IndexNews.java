@@ -6,6 +6,7 @@ import hearthcast.client.SegmentFetcher;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
+import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that is not good enough. For one thread at a time; calls block.
  */
 final class IndexNews {
+    private static final Duration PROBE_DEADLINE = Duration.ofSeconds(1);
+
     /** An index may be a segment old when a reload fetches it. Relays that bring it this many late are not believed. */
     private static final int LATE_SEGMENTS = 2;
 
@@ -120,7 +123,7 @@ final class IndexNews {
     private @Nullable Unavailable look(int track, Patience patience, boolean asksShard)
             throws Unavailable, InterruptedException {
         long from = SegmentKey.of(id, track, newest() + 1);
-        boolean isCertain = asksShard && Segments.probe(fetcher, from, patience);
+        boolean isCertain = asksShard && probe(from, patience);
         try {
             Fetched fetched = Segments.await(fetcher.fetchNewest(from, patience.atMost(Indexes.DEADLINE)));
             arrivedNs = clockNs.getAsLong();
@@ -131,6 +134,16 @@ final class IndexNews {
                 throw Unavailable.of(refused);
             }
             return refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
+        }
+    }
+
+    /** Asks for a segment that cannot exist. Returns whether a shard has refused it, which tells the home where the edge is. */
+    private boolean probe(long segment, Patience patience) throws Unavailable, InterruptedException {
+        try {
+            Segments.await(fetcher.fetch(SegmentKey.whole(segment), patience.atMost(PROBE_DEADLINE), false, false));
+            throw new IllegalStateException("a probe has to end in a refusal");
+        } catch (RefusedException refused) {
+            return refused.reason() == Refusal.NOT_PUBLISHED;
         }
     }
 

@@ -1,20 +1,14 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.CutOffException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An edition that this home is playing, and its index, which is new after every change while live. Thread-safe; calls block. */
@@ -28,12 +22,6 @@ final class OpenTitle {
     private static final long STALE_NS = Duration.ofSeconds(15).toNanos();
 
     private static final long MOST_BETWEEN_DOUBTS_NS = Duration.ofMinutes(1).toNanos();
-
-    /** Between two looks at what relays have told this home, which cost nobody else anything. */
-    static final Duration GLANCE = Duration.ofMillis(50);
-
-    /** From a packager's playlist to this home takes about 1 s, once the slowest rendition has its segment. */
-    private static final Duration LISTING_TAKES = Duration.ofSeconds(2);
 
     private enum Need {
         LAGGING,
@@ -53,16 +41,13 @@ final class OpenTitle {
 
     private final ReentrantLock refreshing = new ReentrantLock();
 
-    private final Announced announced = new Announced();
-    private final AtomicBoolean isGlancing = new AtomicBoolean();
-
     private volatile @Nullable Contents index;
     private volatile @Nullable Unavailable newerIsMissing;
     private long certainNs;
     private volatile long confirmedNs;
     private @Nullable Unavailable failure;
     private long failedNs;
-    private volatile long movedNs;
+    private long movedNs;
     private long doubtAfterNs;
 
     OpenTitle(
@@ -95,10 +80,6 @@ final class OpenTitle {
         return mpds;
     }
 
-    Announced announced() {
-        return announced;
-    }
-
     Playback playback() {
         return playback;
     }
@@ -126,77 +107,6 @@ final class OpenTitle {
     /** The same by a shard's word, before a player is told that something does not exist. Relays may be a moment behind. */
     Contents certainIndex(Patience patience) throws Unavailable, InterruptedException {
         return index(patience, Need.CERTAIN);
-    }
-
-    /**
-     * The first index that is as wanted, or else the newest when the next is overdue. It leaves time to ask a shard, or to fetch a file.
-     */
-    Contents awaitIndex(Patience patience, Predicate<Contents> isWanted) throws Unavailable, InterruptedException {
-        Duration most = Collections.min(
-                List.of(LISTING_TAKES.plusNanos(segmentNs), patience.remaining().minus(Indexes.DEADLINE)));
-        return hold(patience, most, isWanted, _ -> true);
-    }
-
-    /** The one at hand, if there is one. */
-    Contents anyIndex(Patience patience) throws Unavailable, InterruptedException {
-        Contents known = knownIndex();
-        return known != null ? known : currentIndex(patience, false);
-    }
-
-    /**
-     * Holds a request until a part or an index makes it ready, the edition is over, or the time is up. Returns the index of that
-     * moment. The next one is sought on another thread, so that no part waits behind it.
-     *
-     * @param needsIndex whether the next index is due, though this one is not yet a segment old
-     */
-    Contents hold(Patience patience, Duration most, Predicate<Contents> isReady, Predicate<Contents> needsIndex)
-            throws Unavailable, InterruptedException {
-        long untilNs = clockNs.getAsLong() + most.toNanos();
-        News arrivals = playback.parts().news();
-        while (true) {
-            long seen = arrivals.count();
-            Contents known = anyIndex(patience);
-            if (isReady.test(known)
-                    || isOver()
-                    || clockNs.getAsLong() - untilNs >= 0
-                    || patience.remaining().compareTo(PAUSE) < 0) {
-                return known;
-            }
-            long lateNs = clockNs.getAsLong() - movedNs - segmentNs;
-            boolean isDue = lateNs >= 0 || needsIndex.test(known);
-            if (isDue) {
-                glance(lateNs);
-            }
-            arrivals.await(seen, isDue ? GLANCE : PAUSE);
-        }
-    }
-
-    boolean isOver() {
-        Contents known = index;
-        return (known != null && known.index().hasEnded()) || isSuperseded();
-    }
-
-    boolean isSuperseded() {
-        return fetcher.catalog().editionsOf(title.name()).stream().anyMatch(other -> other.id() > title.id());
-    }
-
-    /** The longer a channel has stood still, the less often it is looked at. */
-    private void glance(long lateNs) {
-        if (isGlancing.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    var _ = currentIndex(new Patience(), false);
-                } catch (Unavailable | CutOffException | InterruptedException _) {
-                    // The player's next request meets the same.
-                } finally {
-                    CompletableFuture.delayedExecutor(
-                                    Math.clamp(lateNs / 4, GLANCE.toNanos() / 2, segmentNs + GLANCE.toNanos()),
-                                    TimeUnit.NANOSECONDS,
-                                    Runnable::run)
-                            .execute(() -> isGlancing.set(false));
-                }
-            });
-        }
     }
 
     private Contents index(Patience patience, Need need) throws Unavailable, InterruptedException {
@@ -286,7 +196,6 @@ final class OpenTitle {
         confirmedNs = clockNs.getAsLong();
         movedNs = confirmedNs;
         doubtAfterNs = 0;
-        playback.parts().onIndex(loaded);
         return loaded;
     }
 

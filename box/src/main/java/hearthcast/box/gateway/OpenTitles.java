@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -46,11 +45,6 @@ final class OpenTitles {
 
         /** A segment of an automatic stream, and its media if that has been fetched. The sender takes that out, so that it can let go of it. */
         record Chosen(File file, byte[] initialization, AtomicReference<@Nullable Fetched> inHand) implements Found {}
-
-        /** A part, or the segment that begins with it and is still growing. */
-        record Parts(Title title, OpenTitle opened, PartName name, boolean isSegment) implements Found {}
-
-        record Failure(HttpResponseStatus status, String why) implements Found {}
 
         record Redirect(HttpResponseStatus status, String location) implements Found {}
 
@@ -86,22 +80,10 @@ final class OpenTitles {
         OpenTitle opened = open(title);
         boolean isReplaced = !target.programme().isEmpty() && isReplaced(title);
         Contents contents = opened.knownIndex();
-        boolean hasParts = LowLatency.hasParts(title);
-        // A blocking reload is held until the next index, and must not wait for one if it is a part that has come.
-        boolean isHeld = hasParts
-                && !isReplaced
-                && request.directives().blocks()
-                && request.player().mayTakeParts()
-                && contents != null
-                && contents.parted(title, target.path()) != null;
-        if (contents == null || !(isHeld || holds(contents.index().files().get(target.file()), request))) {
+        if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
             Document listed = contents == null ? null : contents.document(target.path());
             contents = opened.currentIndex(
-                    request.patience(), listed != null && listed.isMediaPlaylist() && !isReplaced && !hasParts);
-            if (isComing(title, contents, target)) {
-                contents = opened.awaitIndex(
-                        request.patience(), next -> next.index().files().containsKey(target.file()));
-            }
+                    request.patience(), listed != null && !listed.isXml() && !listed.listsPlaylists() && !isReplaced);
             boolean isFound = contents.document(target.path()) != null
                     || holds(contents.index().files().get(target.file()), request);
             contents = isFound && !isReplaced ? contents : opened.certainIndex(request.patience());
@@ -132,23 +114,7 @@ final class OpenTitles {
                     HttpResponseStatus.FOUND, target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
         }
         opened.requireNewest();
-        if (isPromised(title, contents, target) && !opened.isOver()) {
-            throw new Unavailable("the publisher has yet to read this older segment", 0);
-        }
         return new Found.Nothing("the title has no such file");
-    }
-
-    private static boolean isPromised(Title title, Contents contents, Target target) {
-        return title.live() && new Rungs(title, contents.index()).promises(target.file());
-    }
-
-    /** A playlist from elsewhere, such as an ad stitcher's, may name a live segment a moment before the index does. */
-    private static boolean isComing(Title title, Contents contents, Target target) {
-        Set<String> files = contents.index().files().keySet();
-        return title.live()
-                && !files.contains(target.file())
-                && contents.document(target.path()) == null
-                && (NextNames.mayFollow(target.file(), files) || isPromised(title, contents, target));
     }
 
     /**
@@ -156,7 +122,6 @@ final class OpenTitles {
      * gets the next. An MPD names it in a Location, and a top playlist in its links. A lone media playlist has no place for it, so
      * its player is redirected. Every player names itself; a bare request may come from a script that follows no redirect.
      * Scripts read a ladder's rungs more often than players start at one, so there only a known player is redirected.
-     * {@link Reloaders} looks after the rest.
      */
     private static Found live(OpenTitle opened, Contents contents, Document published, Request request) {
         Title title = opened.title();
@@ -165,7 +130,7 @@ final class OpenTitles {
         Target target = request.target().in(title.programme());
         if (published.isXml()) {
             ShownMpd mpd = opened.mpds().computeIfAbsent(target.path(), _ -> new ShownMpd());
-            if (hasEnded && !request.namesProgramme()) {
+            if (hasEnded && !isReload) {
                 return inEdition(mpd.recording(published), title, target);
             }
             long nowNs = System.nanoTime();

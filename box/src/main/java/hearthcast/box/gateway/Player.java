@@ -40,11 +40,6 @@ enum Player {
         return this != MEDIA_ELEMENT && !(this == DESKTOP && isMp4);
     }
 
-    /** The others ignore parts, and some read every rung's playlist, whose parts would then be fetched for nothing. */
-    boolean mayTakeParts() {
-        return this == SCRIPT || this == OTHER;
-    }
-
     /** Whether a 503 makes it ask again, on that rung or another, and does no lasting harm. */
     boolean takesRefusal() {
         return this == OTHER;

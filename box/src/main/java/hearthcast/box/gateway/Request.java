@@ -7,34 +7,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A request's head, with what it names and the time that is left to answer it.
- *
- * @param address the client's, without its port
- */
-record Request(HttpRequest head, String address, Target target, Player player, Patience patience) {
-    static Request of(HttpRequest head, String address, long sinceNs) {
-        Target target = targetOf(head);
-        Player player = Player.of(head.headers());
-        return new Request(head, address, target, player, new Patience(sinceNs, target.waited(), player.patience()));
-    }
-
-    private static Target targetOf(HttpRequest head) {
+/** A request's head, with what it names and the time that is left to answer it. */
+record Request(HttpRequest head, Target target, Player player, Patience patience) {
+    static Request of(HttpRequest head, long sinceNs) {
         // Netty reads the request line as Latin-1, and some players send UTF-8 unescaped.
-        return Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
-    }
-
-    Request withTarget(Target other) {
-        return new Request(head, address, other, player, patience);
-    }
-
-    /** Whether the client itself named a programme, and not {@link Reloaders} for it. */
-    boolean namesProgramme() {
-        return !targetOf(head).programme().isEmpty();
-    }
-
-    Directives directives() {
-        return Directives.of(head.uri());
+        Target target = Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
+        Player player = Player.of(head.headers());
+        return new Request(head, target, player, new Patience(sinceNs, target.waited(), player.patience()));
     }
 
     HttpMethod method() {

@@ -1,13 +1,11 @@
 package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.OpenTitles.Found;
-import hearthcast.box.viewing.Sittings;
 import hearthcast.client.CutOffException;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.Played.Count;
 import hearthcast.client.hls.FallbackUrl;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.Counters;
@@ -15,7 +13,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,24 +32,19 @@ final class Responder {
     private final Memory forSegments;
     private final Memory forDocuments;
     private final OpenTitles titles;
-    private final LowLatency streams;
+    private final AutoStreams streams;
     private final Starts starts;
-    private final Reloaders reloaders;
     private final Pilot pilot;
-    private final Sittings sittings;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
-    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, Reloaders reloaders) {
-        this.reloaders = reloaders;
+    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings) {
         this.pilot = pilot;
-        sittings = new Sittings(pilot.played().viewing());
-        pilot.played().viewing().countViewers(() -> sittings.watched(Visit.nowMs()));
         admission = new Admission(settings.origins(), settings.hosts());
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
         titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS);
         starts = new Starts(fetcher);
-        streams = new LowLatency(titles, new AutoStreams(titles, forSegments));
+        streams = new AutoStreams(titles, forSegments);
     }
 
     Counters<GatewayCounter> counters() {
@@ -76,13 +68,10 @@ final class Responder {
                     .set("Access-Control-Max-Age", PREFLIGHT_LASTS_S);
             reply.noContent();
         } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
-            Visit visit = new Visit(sittings, request);
             try {
-                get(request, reply, visit);
+                get(request, reply);
             } catch (Unavailable e) {
-                refuse(e, request, reply, visit);
-            } finally {
-                visit.end();
+                refuse(e, request, reply);
             }
         } else {
             reply.headers().set("Allow", METHODS);
@@ -91,17 +80,13 @@ final class Responder {
     }
 
     /** Only a home that is left out or cut off uses the fallback. A refusal never leads there, or a storm would melt it. */
-    private void get(Request asked, Reply reply, Visit visit) throws IOException, InterruptedException, Unavailable {
-        Title named = titles.title(asked.target(), asked.patience());
-        Request request = named == null ? asked : reloaders.recall(asked, named);
+    private void get(Request request, Reply reply) throws IOException, InterruptedException, Unavailable {
         Target target = request.target();
-        Title title = target.equals(asked.target()) ? named : titles.title(target, request.patience());
+        Title title = titles.title(target, request.patience());
         if (title == null) {
-            notFound(target.isBare() ? "no such title; titles play at /NAME/PLAYLIST" : GONE, reply);
-            return;
-        }
-        if (title.embargo().isHeld()) {
-            withhold(title.embargo(), reply);
+            boolean hadPlaylist =
+                    !target.edition().isEmpty() || !target.programme().isEmpty();
+            notFound(hadPlaylist ? GONE : "no such title; titles play at /NAME/PLAYLIST", reply);
             return;
         }
         FallbackUrl fallback = pilot.fallbacks().apply(title.id());
@@ -119,12 +104,8 @@ final class Responder {
             return;
         }
         starts.onRequest(title, target);
-        visit.onTitle(title, titles.open(title).knownIndex());
         try {
-            Found found = streams.find(title, request, fallback != null);
-            reloaders.onFound(asked, title, found);
-            send(found, fallback, request, reply);
-            visit.onSent(found, title, titles.open(title).knownIndex());
+            send(streams.find(title, request, fallback != null), fallback, request, reply);
         } catch (Unavailable e) {
             if (reply.isStarted() || titles.isListed(title)) {
                 titles.onRefused(e);
@@ -153,8 +134,6 @@ final class Responder {
             }
             case Found.File file -> send(new FileSender(file, request, reply, forSegments, this::count), reply);
             case Found.Chosen chosen -> send(new FileSender(chosen, request, reply, forSegments, this::count), reply);
-            case Found.Parts parts -> new PartAnswer(parts, request, reply, forSegments, this::count).send();
-            case Found.Failure(HttpResponseStatus status, String why) -> reply.text(status, why);
             case Found.Redirect(HttpResponseStatus status, String location) -> reply.redirect(status, location);
             case Found.Nothing(String why) -> notFound(why, reply);
         }
@@ -183,27 +162,18 @@ final class Responder {
         reply.redirect(HttpResponseStatus.FOUND, location);
     }
 
-    private void withhold(Embargo embargo, Reply reply) throws IOException, InterruptedException {
-        reply.headers().set("Cache-Control", "no-store");
-        String when =
-                embargo.untilMs() == Embargo.UNTIL_TOLD ? "yet" : "until " + Instant.ofEpochMilli(embargo.untilMs());
-        notFound("this title is not released " + when, reply);
-    }
-
     private void notFound(String why, Reply reply) throws IOException, InterruptedException {
         count(GatewayCounter.NOT_FOUND, 1);
         reply.text(HttpResponseStatus.NOT_FOUND, why);
     }
 
-    private void refuse(Unavailable cause, Request request, Reply reply, Visit visit)
-            throws IOException, InterruptedException {
+    private void refuse(Unavailable cause, Request request, Reply reply) throws IOException, InterruptedException {
         Duration waited = reply.isStarted() ? null : request.patience().awaitNextRound();
         if (waited != null) {
             reply.redirect(
                     HttpResponseStatus.TEMPORARY_REDIRECT, request.target().again(waited));
             return;
         }
-        visit.onRefused();
         count(GatewayCounter.UNAVAILABLE, 1);
         count(GatewayCounter.REVOKED, titles.isRevoked() ? 1 : 0);
         if (reply.isStarted()) {

@@ -3,14 +3,11 @@ package hearthcast.box.gateway;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.Title;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,18 +31,6 @@ record Rungs(Title title, TitleIndex index) {
     /** A package may have any name, even one that looks like an automatic stream's. */
     boolean lists(String name) {
         return index.files().containsKey(name) || index.playlists().containsKey(name);
-    }
-
-    /** Whether a playlist has it as a segment, and not as a gap. The older ones of a long window are listed before they are read. */
-    boolean promises(String name) {
-        return index.playlists().entrySet().stream().anyMatch(playlist -> {
-            String text = playlist.getValue();
-            int at = text.contains("#EXTINF") ? find(playlist.getKey(), text, name) : -1;
-            return at >= 0
-                    && PlaylistLine.split(text.substring(0, text.lastIndexOf('\n', at) + 1)).reversed().stream()
-                            .takeWhile(line -> !line.isUri())
-                            .noneMatch(line -> line.tag().equals("EXT-X-GAP"));
-        });
     }
 
     /** Whether it is the top of a ladder whose rungs its publisher has found fit to be mixed. */
@@ -82,10 +67,8 @@ record Rungs(Title title, TitleIndex index) {
 
     /**
      * The pieces of a segment's initialisation, if it has one, by the playlist that lists it. A live playlist's last segment does
-     * not tell its track, since that may be an advert or a gap. One that has just left its playlist has the oldest, and null
-     * if its own may have left too.
+     * not tell its track, since that may be an advert or a gap. One that has just left its playlist has the oldest.
      */
-    @Nullable
     List<Piece> initialization(int track, String name) {
         List<Piece> oldest = List.of();
         for (var entry : index.playlists().entrySet()) {
@@ -104,18 +87,7 @@ record Rungs(Title title, TitleIndex index) {
                 oldest = file(playlist, lineAt(text, first));
             }
         }
-        return oldest.isEmpty() || !hasAssetLeft() ? oldest : null;
-    }
-
-    /** A file stays in the index for as long as the segments that left with it. */
-    private boolean hasAssetLeft() {
-        Set<String> named = index.playlists().entrySet().stream()
-                .flatMap(playlist -> PlaylistLine.split(playlist.getValue()).stream()
-                        .map(line -> resolve(playlist.getKey(), Objects.requireNonNullElse(line.uri(), ""))))
-                .collect(Collectors.toSet());
-        return index.files().entrySet().stream()
-                .anyMatch(file -> !named.contains(file.getKey())
-                        && file.getValue().stream().anyMatch(piece -> piece.track() < TrackLayout.FIRST_MEDIA_TRACK));
+        return oldest;
     }
 
     private boolean beginsOn(int track, String playlist, String text) {
@@ -127,7 +99,7 @@ record Rungs(Title title, TitleIndex index) {
                 .anyMatch(piece -> piece.track() == track);
     }
 
-    List<Piece> file(String playlist, PlaylistLine line) {
+    private List<Piece> file(String playlist, PlaylistLine line) {
         return index.files().getOrDefault(resolve(playlist, Objects.requireNonNullElse(line.uri(), "")), List.of());
     }
 
@@ -135,7 +107,7 @@ record Rungs(Title title, TitleIndex index) {
     private static int find(String playlist, String text, String name) {
         String path = name.split("//", -1)[0];
         String last = Uris.encodePath(path.substring(path.lastIndexOf('/') + 1));
-        int at = last.isEmpty() ? -1 : text.indexOf(last);
+        int at = text.indexOf(last);
         while (at >= 0 && !resolve(playlist, lineAt(text, at).text()).equals(name)) {
             at = text.indexOf(last, at + 1);
         }

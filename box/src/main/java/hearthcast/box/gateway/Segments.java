@@ -29,7 +29,6 @@ final class Segments {
     private static final int CACHE_SEGMENTS = 256;
     private static final Duration CACHE_TIME = Duration.ofSeconds(30);
     private static final Duration LEAST_ATTEMPT = Duration.ofSeconds(1);
-    private static final Duration PROBE_DEADLINE = Duration.ofSeconds(1);
 
     /** What a fetch gets beyond the usual in a shortage. */
     private static final Duration GRACE = Duration.ofSeconds(16);
@@ -154,17 +153,6 @@ final class Segments {
         }
     }
 
-    /** Asks for a segment that cannot exist. Returns whether a shard has refused it, which tells the home where the edge is. */
-    static boolean probe(SegmentFetcher fetcher, long segment, Patience patience)
-            throws Unavailable, InterruptedException {
-        try {
-            Segments.await(fetcher.fetch(SegmentKey.whole(segment), patience.atMost(PROBE_DEADLINE), false, false));
-            throw new IllegalStateException("a probe has to end in a refusal");
-        } catch (RefusedException refused) {
-            return refused.reason() == Refusal.NOT_PUBLISHED;
-        }
-    }
-
     /** Of the edition that has the segment's id now. */
     Nonce nonce(long segment) {
         Title title = fetcher.catalog().title(SegmentKey.title(segment));
@@ -224,7 +212,7 @@ final class Segments {
         }
     }
 
-    CompletableFuture<Fetched> start(long segment, Duration deadline, boolean startup) {
+    private CompletableFuture<Fetched> start(long segment, Duration deadline, boolean startup) {
         return start(new Name(segment, nonce(segment), false), deadline, startup);
     }
 

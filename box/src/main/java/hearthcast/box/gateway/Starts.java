@@ -4,7 +4,6 @@ import hearthcast.client.SegmentFetcher;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -19,11 +18,14 @@ final class Starts {
 
     /** Boxes are found while the index is fetched. A film is taken to start at its beginning, and a channel's relays serve all of it. */
     void onRequest(Title title, Target target) {
-        if (target.isBare() && !fetcher.isRevoked()) {
-            picture(title)
-                    .ifPresent(track -> fetcher.prepare(
-                            SegmentKey.of(title.id(), title.hasParts(track) ? Track.partsOf(track) : track, 0)));
+        if (isFirst(target)) {
+            picture(title).ifPresent(track -> fetcher.prepare(SegmentKey.of(title.id(), track, 0)));
         }
+    }
+
+    /** Every URL that a playlist leads to names an edition or a programme. */
+    private boolean isFirst(Target target) {
+        return target.edition().isEmpty() && target.programme().isEmpty() && !fetcher.isRevoked();
     }
 
     private static Optional<Integer> picture(Title title) {

@@ -1,6 +1,5 @@
 package hearthcast.box.gateway;
 
-import hearthcast.box.viewing.Cmcd;
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
@@ -53,7 +52,7 @@ record Target(
                 programme = pair.substring(PROGRAMME.length() + 1);
             } else if (WAITED_PAIR.matcher(pair).matches()) {
                 waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
-            } else if (!pair.isEmpty() && !pair.startsWith("_HLS_") && !pair.startsWith(Cmcd.PARAMETER + "=")) {
+            } else if (!pair.isEmpty() && !pair.startsWith("_HLS_")) {
                 token.add(Uris.escapeQuery(pair));
             }
         }
@@ -70,11 +69,6 @@ record Target(
     /** The same thing, for a player that stays with this programme. */
     Target in(long id) {
         return new Target(title, path, edition, Long.toString(id), version, token, waited);
-    }
-
-    /** Every URL that a playlist leads to names an edition or a programme. */
-    boolean isBare() {
-        return edition.isEmpty() && programme.isEmpty();
     }
 
     boolean isAuto() {
@@ -114,7 +108,7 @@ record Target(
     @Nullable
     String at(FallbackUrl fallback) {
         boolean isThere = path.isEmpty()
-                ? fallback.namesDocument()
+                ? fallback.namesManifest()
                 : !TrackLayout.hasOwnNames(path) && !isAuto() && !("/" + path + "/").contains("/../");
         return isThere ? fallback.of(Uris.encodePath(path), token) : null;
     }

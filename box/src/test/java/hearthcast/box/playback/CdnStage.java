@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.live.LiveStream;
-import hearthcast.server.publish.read.Input;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
@@ -46,16 +46,6 @@ abstract class CdnStage {
 
     void startPrivately(String path) throws IOException {
         start(new Input(List.of(cdn.url(path).toString()), cdn.access()));
-    }
-
-    /** Gives the source up to ten segments' time to have something that can be published. */
-    void startWhenReady(String path) throws IOException {
-        stream = new LiveStream(new Input(List.of(cdn.url(path).toString()), cdn.access()), endAfterMs, notices::add);
-        while (!stream.prepare(nowMs) && nowMs < START_MS + 20_000) {
-            long laterMs = nowMs + 50;
-            nowMs = laterMs;
-        }
-        stream.start(cluster, "tv", nowMs);
     }
 
     private void start(Input input) throws IOException {

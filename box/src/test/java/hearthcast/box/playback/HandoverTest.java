@@ -10,11 +10,11 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.origin.ClaimUnknown;
-import hearthcast.server.publish.live.LiveChannel;
-import hearthcast.server.publish.live.LiveChannel.State;
-import hearthcast.server.publish.live.LiveEnv;
-import hearthcast.server.publish.read.Input;
+import hearthcast.server.origin.TermUnknown;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.server.publish.LiveEnv;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -280,13 +280,13 @@ class HandoverTest extends ChannelStage {
         cluster.discard(first.id());
         cluster.guard = edition -> {
             if (edition == first.id()) {
-                throw new ClaimUnknown("the origin has restarted");
+                throw new TermUnknown("the origin has restarted");
             }
         };
 
         encoder.segment(6, HIGH, LOW);
         for (long untilMs = nowMs + SEGMENT_MS; nowMs < untilMs; nowMs += STEP_MS) {
-            assertThatThrownBy(() -> channel.poll(nowMs)).isInstanceOf(ClaimUnknown.class);
+            assertThatThrownBy(() -> channel.poll(nowMs)).isInstanceOf(TermUnknown.class);
         }
         encode(7, HIGH, LOW);
         encode(8, HIGH, LOW);
@@ -307,13 +307,13 @@ class HandoverTest extends ChannelStage {
         cluster.stored.keySet().retainAll(oldDisks);
         cluster.guard = edition -> {
             if (edition == first.id()) {
-                throw new ClaimUnknown("the origins have restarted");
+                throw new TermUnknown("the origins have restarted");
             }
         };
 
         encoder.segment(6, HIGH, LOW);
         for (long untilMs = nowMs + SEGMENT_MS; nowMs < untilMs; nowMs += STEP_MS) {
-            assertThatThrownBy(() -> paused.poll(nowMs)).isInstanceOf(ClaimUnknown.class);
+            assertThatThrownBy(() -> paused.poll(nowMs)).isInstanceOf(TermUnknown.class);
         }
         running.add(paused);
         encode(7, HIGH, LOW);

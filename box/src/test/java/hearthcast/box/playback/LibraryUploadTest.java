@@ -3,9 +3,9 @@ package hearthcast.box.playback;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.server.cli.LibraryUpload;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
-import hearthcast.server.publish.ondemand.Stamps;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.Stamps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.publish.live.LiveStream;
+import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;

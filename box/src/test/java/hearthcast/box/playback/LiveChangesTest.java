@@ -4,8 +4,8 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.publish.live.LiveChannel;
-import hearthcast.server.publish.live.LiveChannel.State;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -22,8 +22,8 @@ import hearthcast.server.origin.Claim;
 import hearthcast.server.origin.Stocktake;
 import hearthcast.server.origin.Superseded;
 import hearthcast.server.publish.Destination;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,7 +48,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */
 public final class MemoryCluster implements Destination, SegmentFetcher, AutoCloseable {
@@ -58,9 +57,6 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public final ConcurrentSkipListMap<Long, byte[]> stored = new ConcurrentSkipListMap<>();
     public final Map<String, Title> titles = new ConcurrentHashMap<>();
     public final Map<Integer, Title> editions = new ConcurrentHashMap<>();
-    /** Also those that were refused. Origins list none of them in their stock. */
-    public final List<Long> signedParts = new CopyOnWriteArrayList<>();
-
     public final List<Long> asked = new CopyOnWriteArrayList<>();
 
     public final List<Long> prepared = new CopyOnWriteArrayList<>();
@@ -109,9 +105,6 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile boolean isCutOff;
     public volatile boolean isRevoked;
     public volatile boolean isCatalogUnsure;
-    /** Counts from the gateway's next restart. */
-    public volatile @Nullable Path playersFile;
-
     public final AtomicInteger unansweredLookUps = new AtomicInteger();
 
     private final AtomicInteger nextTitle = new AtomicInteger();
@@ -136,8 +129,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
                         List.of("tv.home"),
                         HEAP_BYTES),
                 this,
-                new Pilot(fallbacks::get, () -> isLeftOut, played),
-                playersFile);
+                new Pilot(fallbacks::get, () -> isLeftOut, played));
     }
 
     public long count(GatewayCounter counter) {
@@ -248,7 +240,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public Set<Long> stock(int title) {
         onStock.run();
         return stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0)).keySet().stream()
-                .filter(key -> read(key) != null && !signedParts.contains(key))
+                .filter(key -> read(key) != null)
                 .collect(Collectors.toSet());
     }
 
@@ -272,12 +264,6 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
                 throw new BadInput("it is already published with other bytes");
             }
         }
-    }
-
-    @Override
-    public void putParts(SequencedMap<Long, byte[]> parts, int term) throws IOException {
-        signedParts.addAll(parts.keySet());
-        put(parts, term);
     }
 
     @Override

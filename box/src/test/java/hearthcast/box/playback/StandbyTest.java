@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.hls.TitleIndex;
-import hearthcast.server.origin.ClaimUnknown;
-import hearthcast.server.publish.live.LiveChannel;
-import hearthcast.server.publish.live.LiveChannel.State;
-import hearthcast.server.publish.read.Input;
+import hearthcast.server.origin.TermUnknown;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -255,7 +255,7 @@ class StandbyTest extends ChannelStage {
         encodeFrom(0, 2);
         cluster.guard = edition -> {
             if (edition == 0) {
-                throw new ClaimUnknown("the origin has restarted");
+                throw new TermUnknown("the origin has restarted");
             }
         };
         encoder.segment(2, HIGH, LOW);

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.PlaylistLine;
-import hearthcast.server.publish.live.LiveStream;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
-import hearthcast.server.publish.read.Input;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -111,7 +111,7 @@ class UrlsTest {
             zipped.write(media("unzipped").getBytes(StandardCharsets.UTF_8));
         }
         Input moved = input(nginx.url(nginx.own, "/moved/v.m3u8"));
-        publish(new Input(moved.documents(), moved.access(), Input.Flag.PUBLIC_URLS));
+        publish(new Input(moved.manifests(), moved.access(), Input.Flag.PUBLIC_URLS));
 
         assertThat(segments("v.m3u8")).containsExactly("a", "b", "ad", "number 1", "number 2", "whole", "unzipped");
         assertThat(cluster.text("show/b%20c.ts")).isEqualTo(media("b"));

@@ -3,6 +3,7 @@ package hearthcast.client.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
@@ -28,7 +29,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -73,14 +73,23 @@ public final class AdminClient implements AutoCloseable {
         this.timeout = timeout;
     }
 
-    /** Proves that it holds the admin token, which it reads again when a server refuses it. */
-    public static AdminClient withToken(TrustStore trust, Supplier<String> token) {
-        return new AdminClient(new Connections(trust.tls()), trust, new AdminTokens(token), DEFAULT_TIMEOUT);
+    /** Proves that it holds the admin token. */
+    public static AdminClient operator(ClusterDir cluster) {
+        return new AdminClient(
+                new Connections(cluster.trust().tls()),
+                cluster.trust(),
+                new AdminTokens(cluster::adminToken),
+                DEFAULT_TIMEOUT);
     }
 
-    /** Shows a server's certificate. */
-    public static AdminClient withCertificate(TrustStore trust, Tls own) {
-        return new AdminClient(new Connections(own), trust, null, DEFAULT_TIMEOUT);
+    /** Shows the server certificate. */
+    public static AdminClient server(ClusterDir cluster) {
+        return new AdminClient(new Connections(cluster.tls()), cluster.trust(), null, DEFAULT_TIMEOUT);
+    }
+
+    /** Either of those, for a command that only asks how servers are, and may run on one of their hosts. */
+    public static AdminClient onlooker(ClusterDir cluster) {
+        return cluster.hasAdminToken() ? operator(cluster) : server(cluster);
     }
 
     /** Shows nothing. */

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,30 +31,13 @@ public final class Metrics {
     private record Family(String help, boolean isCounter, Map<Labels, DoubleSupplier> series) {}
 
     private final Map<String, Family> families = new ConcurrentSkipListMap<>();
-    private final Map<String, Supplier<Family>> changing = new ConcurrentSkipListMap<>();
 
     public void gauge(String name, String help, DoubleSupplier value, String... labels) {
         register(name, help, false, value, labels);
     }
 
-    /** Gauges that come and go, by the values of one label. */
-    public void gauges(String name, String help, String label, Supplier<Map<String, Double>> values) {
-        changing.put(name, () -> {
-            Map<Labels, DoubleSupplier> series = new TreeMap<>();
-            values.get().forEach((key, value) -> series.put(Labels.of(label, key), () -> value));
-            return new Family(help, false, series);
-        });
-    }
-
     public void counter(String name, String help, DoubleSupplier value, String... labels) {
         register(name, help, true, value, labels);
-    }
-
-    public void remove(String name, String... labels) {
-        Family family = families.get(name);
-        if (family != null) {
-            family.series.remove(Labels.of(labels));
-        }
     }
 
     /** Reports each constant as the series that {@code names} gives it. */
@@ -73,25 +55,18 @@ public final class Metrics {
 
     public List<ServerStatus.Sample> samples() {
         List<ServerStatus.Sample> samples = new ArrayList<>();
-        families()
-                .forEach((name, family) -> family.series.forEach((labels, value) -> {
-                    Map<String, String> pairs = new TreeMap<>();
-                    labels.forEach(label -> pairs.put(label.getName(), label.getValue()));
-                    samples.add(new ServerStatus.Sample(name, pairs, value.getAsDouble()));
-                }));
+        families.forEach((name, family) -> family.series.forEach((labels, value) -> {
+            Map<String, String> pairs = new TreeMap<>();
+            labels.forEach(label -> pairs.put(label.getName(), label.getValue()));
+            samples.add(new ServerStatus.Sample(name, pairs, value.getAsDouble()));
+        }));
         return samples;
     }
 
     public void writeTo(OutputStream out) throws IOException {
         List<MetricSnapshot> snapshots = new ArrayList<>();
-        families().forEach((name, family) -> snapshots.add(snapshot(PREFIX + name, family)));
+        families.forEach((name, family) -> snapshots.add(snapshot(PREFIX + name, family)));
         PrometheusTextFormatWriter.create().write(out, new MetricSnapshots(snapshots));
-    }
-
-    private Map<String, Family> families() {
-        Map<String, Family> all = new TreeMap<>(families);
-        changing.forEach((name, family) -> all.put(name, family.get()));
-        return all;
     }
 
     private void register(String name, String help, boolean isCounter, DoubleSupplier value, String... labels) {

@@ -24,7 +24,7 @@ public final class AdminToken {
     public record Hashes(String ofToken, String ofKey) {
         public static final Hashes NOBODY = new Hashes("", "");
 
-        public static Hashes parse(String text) {
+        static Hashes parse(String text) {
             List<String> lines = text.lines().map(String::strip).toList();
             return new Hashes(lines.isEmpty() ? "" : lines.getFirst(), lines.size() < 2 ? "" : lines.get(1));
         }
@@ -56,12 +56,12 @@ public final class AdminToken {
         }
     }
 
-    public static String from(byte[] secret) {
+    static String from(byte[] secret) {
         return PREFIX + HexFormat.of().formatHex(secret);
     }
 
     /** The text that {@link Hashes#parse} reads. */
-    public static String hashes(String token) {
+    static String hashes(String token) {
         try {
             return Sha256.ofToken(token) + "\n"
                     + Sha256.hex(keys(token).getPublic().getEncoded());

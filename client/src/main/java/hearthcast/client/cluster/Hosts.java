@@ -32,7 +32,7 @@ public final class Hosts {
     private Hosts() {}
 
     /** In lower case, without brackets or a final dot. Null if it is neither a name nor an address. */
-    public static @Nullable String normal(String text) {
+    static @Nullable String normal(String text) {
         String host = text.toLowerCase(Locale.ROOT)
                 .replaceFirst("^\\[(.*:.*)]$", "$1")
                 .replaceFirst("\\.$", "");

@@ -47,7 +47,7 @@ public record JoinFile(
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         long foundedMs) {
-    public static final int FORMAT = 1;
+    static final int FORMAT = 1;
 
     /** Of all the other fields, known or not, however they are laid out. Files of earlier versions have none. */
     private static final String CHECKSUM = "checksum";
@@ -65,7 +65,7 @@ public record JoinFile(
     }
 
     /** Checks no key or signature. */
-    public static JoinFile readUnchecked(Path file) {
+    static JoinFile readUnchecked(Path file) {
         if (Files.notExists(file)) {
             throw new BadInput(file + " does not exist; `hearthcast init` writes it as join.json");
         }
@@ -132,7 +132,7 @@ public record JoinFile(
         return new TrustStore(this).tls();
     }
 
-    public JoinFile with(Trust trust) {
+    JoinFile with(Trust trust) {
         return new JoinFile(
                 format,
                 cluster,
@@ -158,21 +158,6 @@ public record JoinFile(
                 controls(spec),
                 directories(spec),
                 spec.regionNames(),
-                rotations,
-                foundedMs);
-    }
-
-    public JoinFile withToken(String token) {
-        return new JoinFile(
-                format,
-                cluster,
-                authority,
-                directoryPublicKey,
-                manifestPublicKey,
-                token,
-                controls,
-                regions,
-                regionNames,
                 rotations,
                 foundedMs);
     }

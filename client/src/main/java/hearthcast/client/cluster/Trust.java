@@ -67,7 +67,7 @@ public final class Trust {
         return ring(kind).inUse;
     }
 
-    public List<byte[]> authorities() {
+    List<byte[]> authorities() {
         return accepted(KeyKind.CERTIFICATE).stream().map(Numbered::bytes).toList();
     }
 

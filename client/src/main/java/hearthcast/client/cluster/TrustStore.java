@@ -96,7 +96,7 @@ public final class TrustStore {
         }
     }
 
-    public synchronized void onChange(Runnable listener) {
+    synchronized void onChange(Runnable listener) {
         listeners.add(listener);
     }
 }

@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
@@ -22,8 +21,7 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  * @param masters the master key of each epoch that is accepted
  * @param epoch the one in which new credentials are made
  * @param changeOverS the time over which homes spread their moves to it
- * @param revoked in the order in which they were. A negative one stands for an id that has only <em>ended</em>, since its token was
- *     used again. In one list, both kinds reach every server and come through a restore alike.
+ * @param revoked in the order in which they were
  * @param retired oldest first
  */
 public record AdmissionKeys(
@@ -35,9 +33,6 @@ public record AdmissionKeys(
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RetiredKey> retired) {
-    /** With the most that can be revoked, the settings still fit one entry of control's log. */
-    private static final int MOST_ENDED = 25_000;
-
     public AdmissionKeys {
         masters = Map.copyOf(masters);
         revoked = Collections.unmodifiableSet(new LinkedHashSet<>(revoked));
@@ -56,32 +51,12 @@ public record AdmissionKeys(
         return new AdmissionKeys(masters, epoch, changeOverS, homes, enrolmentTokenHash, retired);
     }
 
-    /** The earliest make room. Their keys then work again until they are retired, but control renews none. */
-    public AdmissionKeys withEnded(List<Long> ids) {
-        Set<Long> all = new LinkedHashSet<>(revoked);
-        ids.forEach(id -> all.add(-id));
-        ended().limit(Math.max(0, ended().count() + ids.size() - MOST_ENDED)).forEach(id -> all.remove(-id));
-        return withRevoked(all);
-    }
-
-    public boolean hasEnded(long id) {
-        return revoked.contains(-id);
-    }
-
-    public Stream<Long> ended() {
-        return revoked.stream().filter(id -> id < 0).map(id -> -id);
-    }
-
-    public Stream<Long> revokedByOperator() {
-        return revoked.stream().filter(id -> id >= 0);
-    }
-
-    /** For the ledger alone: it also accepts the retired keys, and the last receipts of ids that have ended. */
+    /** For the ledger alone: it also accepts the retired keys. */
     public Keyring receiptKeyring() {
         Map<Integer, Key> all = new HashMap<>();
         retired.forEach(key -> all.put(key.epoch(), key.master()));
         all.putAll(masters);
-        return new Keyring(all, epoch, revokedByOperator().collect(Collectors.toSet()));
+        return new Keyring(all, epoch, revoked);
     }
 
     /** The keys of whichever has got further in rotating and retiring, and the revocations of both. */
@@ -113,10 +88,7 @@ public record AdmissionKeys(
 
     /** So many of those that were revoked last. */
     List<Long> lastRevoked(int most) {
-        return revoked.stream()
-                .skip(Math.max(0, revoked.size() - most))
-                .map(Math::abs)
-                .toList();
+        return revoked.stream().skip(Math.max(0, revoked.size() - most)).toList();
     }
 
     /** Changes with the set of revoked homes. */
@@ -125,7 +97,7 @@ public record AdmissionKeys(
     }
 
     public Keyring keyring() {
-        return new Keyring(masters, epoch, revoked.stream().map(Math::abs).collect(Collectors.toSet()));
+        return new Keyring(masters, epoch, revoked);
     }
 
     public int nextEpoch() {

@@ -7,7 +7,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.cap.CapTable;
-import hearthcast.core.cap.LeaseRules;
+import hearthcast.core.cap.LeaseTerms;
 import hearthcast.core.cap.Tenure;
 import hearthcast.core.cap.Tenure.Presence;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * @param shares the origins', by index
  * @param directory each scheduler's by its address, and one for all of control. Empty in what 0.4.0 stored, until {@link #withDirectory}.
  * @param tenures the origins', by index, other than {@link Tenure#FIXED}
- * @param rulesVersion see {@link CapTable}
+ * @param termsVersion see {@link CapTable}
  */
 public record CapSplit(
         long bytesPerS,
@@ -45,7 +45,7 @@ public record CapSplit(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<Integer, Tenure> tenures,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long rulesVersion) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long termsVersion) {
     public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), 0);
 
     /** Under any cap, even 0, a scheduler may send about two heads a second. Otherwise no revocation would reach a home. */
@@ -128,13 +128,13 @@ public record CapSplit(
                         shares.get(origin).awaitsConfirmation() ? cutInVersion(origin) : 0,
                         tenure(origin)))
                 .toList();
-        boolean settled = rulesVersion > 0
+        boolean settled = termsVersion > 0
                 && directory.values().stream().noneMatch(Share::awaitsConfirmation)
                 && indexes()
                         .allMatch(origin -> tenure(origin).retired()
                                 ? shares.get(origin).held == 0
-                                : tenure(origin).pledgedInVersion() == rulesVersion && !shares.get(origin).moving);
-        return new CapTable<>(holdings, rules(), rulesVersion, settled, origins, controls, witnesses);
+                                : tenure(origin).pledgedInVersion() == termsVersion && !shares.get(origin).moving);
+        return new CapTable<>(holdings, terms(), termsVersion, settled, origins, controls, witnesses);
     }
 
     /** That of an origin or a scheduler, as the directory lists it. */
@@ -178,7 +178,7 @@ public record CapSplit(
         List<Share> next = new ArrayList<>(shares);
         long held = shares.get(origin).held;
         next.set(origin, new Share(0, held, version, held > 0));
-        return with(next, directory).with(origin, Tenure::handedOver).onNewRules(version);
+        return with(next, directory).with(origin, Tenure::handedOver).onNewTerms(version);
     }
 
     /** Notes the address from which an origin can still confirm, once a {@link #change} has retired it. */
@@ -191,16 +191,16 @@ public record CapSplit(
         return withEach(tenure -> tenure.retired() ? tenure.with(Presence.STOPPED) : tenure);
     }
 
-    /** The origin has stored this version, and will send only under leases on its rules or later ones. */
+    /** The origin has stored this version, and will send only under leases on its terms or later ones. */
     public CapSplit pledge(int origin, long version) {
-        return version < rulesVersion || tenure(origin).retired()
+        return version < termsVersion || tenure(origin).retired()
                 ? this
-                : with(origin, tenure -> tenure.pledged(rules(), rulesVersion));
+                : with(origin, tenure -> tenure.pledged(terms(), termsVersion));
     }
 
     /** Fixes every share until its origin has pledged again, since it may have grantors that control no longer asks. */
     public CapSplit withOtherGrantors(long version) {
-        return withEach(tenure -> tenure.pledged(tenure.rules(), 0)).onNewRules(version);
+        return withEach(tenure -> tenure.pledged(tenure.terms(), 0)).onNewTerms(version);
     }
 
     /** Takes the findings of a {@link hearthcast.core.cap.ShareWarden}. */
@@ -293,10 +293,10 @@ public record CapSplit(
         return Math.max(0, bytesPerS - directoryTarget());
     }
 
-    /** What an origin holds may cover another's pact on earlier rules, so it must have left those too. */
+    /** What an origin holds may cover another's pact on earlier terms, so it must have left those too. */
     private long cutInVersion(int origin) {
-        boolean neverLeased = tenure(origin).rules().equals(LeaseRules.NONE);
-        return Math.max(shares.get(origin).loweredInVersion, neverLeased ? 0 : rulesVersion);
+        boolean neverLeased = tenure(origin).terms().equals(LeaseTerms.NONE);
+        return Math.max(shares.get(origin).loweredInVersion, neverLeased ? 0 : termsVersion);
     }
 
     private boolean takesShare(int origin) {
@@ -307,36 +307,36 @@ public record CapSplit(
         return IntStream.range(0, shares.size());
     }
 
-    private LeaseRules rules() {
+    private LeaseTerms terms() {
         long listed = indexes()
                 .filter(origin -> !tenure(origin).retired())
                 .mapToLong(origin -> 1L << origin)
                 .sum();
-        return LeaseRules.among(listed, ofOrigins());
+        return LeaseTerms.among(listed, ofOrigins());
     }
 
-    private CapSplit onNewRules(long version) {
-        LeaseRules rules = rules();
+    private CapSplit onNewTerms(long version) {
+        LeaseTerms terms = terms();
         return new CapSplit(bytesPerS, shares, directory, tenures, version)
-                .withEach(tenure -> tenure.rules().equals(LeaseRules.NONE)
+                .withEach(tenure -> tenure.terms().equals(LeaseTerms.NONE)
                         ? tenure
-                        : tenure.pledged(tenure.rules().or(rules), tenure.pledgedInVersion()));
+                        : tenure.pledged(tenure.terms().or(terms), tenure.pledgedInVersion()));
     }
 
     private CapSplit with(List<Share> origins, Map<String, Share> suppliers) {
-        return new CapSplit(bytesPerS, origins, suppliers, tenures, rulesVersion);
+        return new CapSplit(bytesPerS, origins, suppliers, tenures, termsVersion);
     }
 
     private CapSplit with(int origin, UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.put(origin, change.apply(tenure(origin)));
-        return new CapSplit(bytesPerS, shares, directory, next, rulesVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, termsVersion);
     }
 
     private CapSplit withEach(UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.replaceAll((_, tenure) -> change.apply(tenure));
-        return new CapSplit(bytesPerS, shares, directory, next, rulesVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, termsVersion);
     }
 
     private static List<Integer> origins(ClusterSpec spec) {
@@ -358,7 +358,7 @@ public record CapSplit(
                 Collections.nCopies(Math.max(0, Collections.max(origins) + 1 - shares.size()), Share.none(version)));
         Map<String, Share> ofSuppliers = new HashMap<>();
         suppliers.forEach(key -> ofSuppliers.put(key, directory.getOrDefault(key, Share.none(version))));
-        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, rulesVersion);
+        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, termsVersion);
         for (int origin = 0; origin < ofOrigins.size(); origin++) {
             if (origins.contains(origin) && tenure(origin).retired()) {
                 // The retired process may still run, and grant leases in this index's name.
@@ -369,8 +369,8 @@ public record CapSplit(
         }
         boolean same = capBytesPerS == bytesPerS
                 && suppliers.equals(directory.keySet())
-                && next.rules().equals(rules());
-        return (same ? next : next.onNewRules(version)).lowered(version).raised();
+                && next.terms().equals(terms());
+        return (same ? next : next.onNewTerms(version)).lowered(version).raised();
     }
 
     /** Control needs no confirmation: a replica supplies homes only while it is in a quorum, and so has the change. */

@@ -135,16 +135,7 @@ public final class Excerpt implements SignedDirectory {
     /** Whether it has this name's edition, and every earlier one that a player may ask for. */
     boolean hasAllOf(String name) {
         ListedTitle listed = titles.named(name);
-        // A title that is held lacks its key, which a server may have by now.
-        return listed != null
-                && !listed.title().embargo().isHeld()
-                && listed.predecessors().stream().allMatch(titles::knows);
-    }
-
-    /** Whether it lists this edition, with its key if it needs one. */
-    boolean canPlay(int id) {
-        Title title = catalog().title(id);
-        return title != null && !title.embargo().isHeld();
+        return listed != null && listed.predecessors().stream().allMatch(titles::knows);
     }
 
     /** Whether this edition is kept only for players to finish. */

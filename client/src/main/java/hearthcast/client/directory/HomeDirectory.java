@@ -64,7 +64,6 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     private final int region;
     private final Played played = new Played();
-    private volatile long sampleDueMs = Long.MIN_VALUE;
     private final Doubts doubts = new Doubts();
     private final Revocation revocation;
     private volatile @Nullable Credentials me;
@@ -195,7 +194,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     /** Asks for a title by its id. Ends as false if no server has answered within the limit. Never blocks. */
     public CompletableFuture<Boolean> lookUp(int title, Duration limit) {
         CompletableFuture<Boolean> wish = pressFor(wishes.forId(title));
-        hedge(wish, ExcerptQuery.of(List.of(), List.of(title)), () -> listing().canPlay(title));
+        hedge(wish, ExcerptQuery.of(List.of(), List.of(title)), () -> catalog().title(title) != null);
         return wish.copy().completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS);
     }
 
@@ -375,13 +374,9 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         }
         markReadyIfListed();
         if (!reply.mayWatch()) {
-            // A look-up does not put off the poll that was due, or no sample of viewing would ever hold a start.
-            long dueMs = nowMs() + reply.offer().pollAfterMs();
-            sampleDueMs = nowMs() >= sampleDueMs ? dueMs : Math.min(sampleDueMs, dueMs);
-            timer.await(sampleDueMs - nowMs() + 1);
+            timer.await(reply.offer().pollAfterMs());
             return;
         }
-        sampleDueMs = Long.MIN_VALUE;
         watch.keepAt(source, listing().levelIn);
         for (long leftMs = WATCHING_POLLS_APART_MS;
                 leftMs > 0 && !timer.await(WATCHING_REPORTS_APART_MS) && report(source, false);
@@ -498,8 +493,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
             if (hasPolled) {
                 revocation.review(current.id(), listing(), client, source);
             }
-            return !(hasPolled || played.hasNews())
-                    || played.tell(client, source, current, listing(), nowMs() >= sampleDueMs);
+            return !(hasPolled || played.hasNews()) || played.tell(client, source, current, listing());
         }
     }
 

@@ -1,10 +1,8 @@
 package hearthcast.client.directory;
 
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.protocol.auth.Key;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,18 +25,13 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                     .number(track.segments())
                     .number(track.lower() - (long) Track.NONE)
                     .number(track.largestBytes())
-                    .flag(track.lowerUnproven())
-                    .number(track.partMs());
+                    .flag(track.lowerUnproven());
         }
         out.flag(title.live())
                 .number(title.announcedViewers())
                 .number(title.nonce().high())
                 .number(title.nonce().low())
                 .number(title.programme());
-        Embargo embargo = title.embargo();
-        out.number(embargo.untilMs())
-                .number(embargo.key().k0())
-                .number(embargo.key().k1());
         out.flag(isReplaced).text(fallback).number(predecessors.size());
         predecessors.forEach(out::number);
         return out.toBytes();
@@ -58,8 +51,7 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                         in.integer(),
                         in.integer() + Track.NONE,
                         in.integer(),
-                        in.flag(),
-                        in.integer());
+                        in.flag());
             }
             Title title = new Title(
                     id,
@@ -69,8 +61,7 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                     popularity,
                     in.integer(),
                     new Nonce(in.number(), in.number()),
-                    in.number(),
-                    new Embargo(in.number(), new Key(in.number(), in.number())));
+                    in.number());
             boolean isReplaced = in.flag();
             String fallback = in.text();
             List<Integer> predecessors = new ArrayList<>(0);

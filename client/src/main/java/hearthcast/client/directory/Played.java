@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
-import hearthcast.client.viewing.RecentViewing;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -39,7 +37,7 @@ public final class Played {
     public static final String HANDOVERS = "scheduler_fallback_handovers";
 
     public static final String ROUTE = "/played";
-    public static final int MAX_REPORT_BYTES = 4096;
+    public static final int MAX_REPORT_BYTES = 512;
     private static final int EDITIONS_PER_REPORT = 16;
 
     /** A look-up of a title waits behind a report. */
@@ -64,14 +62,7 @@ public final class Played {
     }
 
     /** The editions are replaced ones that were played from the home's own cache. */
-    public record Report(
-            long home,
-            int epoch,
-            Map<Count, Long> counts,
-            List<Integer> editions,
-            Optional<RecentViewing.Sample> viewing) {}
-
-    private final RecentViewing viewing = new RecentViewing(() -> Math.floorDiv(System.nanoTime(), 1_000_000));
+    public record Report(long home, int epoch, Map<Count, Long> counts, List<Integer> editions) {}
 
     private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
@@ -82,10 +73,6 @@ public final class Played {
 
     public void add(Count count, long amount) {
         totals.addAndGet(count.ordinal(), amount);
-    }
-
-    public RecentViewing viewing() {
-        return viewing;
     }
 
     void addEdition(int title) {
@@ -103,15 +90,11 @@ public final class Played {
     }
 
     boolean hasNews() {
-        return viewing.hasNews()
-                || IntStream.range(0, reported.length).anyMatch(count -> totals.get(count) != reported[count]);
+        return IntStream.range(0, reported.length).anyMatch(count -> totals.get(count) != reported[count]);
     }
 
-    /** Bytes that do not arrive go into the next report. Returns false if the scheduler has failed. */
-    boolean tell(AdminClient client, URI scheduler, Credentials me, Excerpt listing, boolean isSampleDue) {
-        Optional<RecentViewing.Sample> sample = isSampleDue
-                ? Optional.of(viewing.take()).filter(one -> !one.titles().isEmpty())
-                : Optional.empty();
+    /** What does not arrive goes into the next report. Returns false if the scheduler has failed. */
+    boolean tell(AdminClient client, URI scheduler, Credentials me, Excerpt listing) {
         Map<Count, Long> news = new EnumMap<>(Count.class);
         for (Count count : Count.values()) {
             news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported[count.ordinal()]));
@@ -119,8 +102,8 @@ public final class Played {
         editions.removeIf(id -> !listing.isReplaced(id));
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
         boolean isHeard = true;
-        if (sample.isPresent() || !inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
-            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse, sample));
+        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
+            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse));
             try {
                 client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
                 inUse.forEach(editions::remove);

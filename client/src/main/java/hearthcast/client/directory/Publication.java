@@ -19,9 +19,6 @@ public record Publication(
         long atMs,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Nonce nonce,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int standbys) {
-    /** Stands for an unknown number of standbys. It is more than a publisher can rule out. */
-    public static final int UNCOUNTED = 2;
-
     /** How the fingerprint begins of an edition in which a publisher carries on a live channel. */
     public static final String TAKEOVER = "takeover ";
 
@@ -33,8 +30,8 @@ public record Publication(
         return new Publication(name, fingerprint, inPlace, atMs, other, standbys);
     }
 
-    public Publication withMoreStandbys(int more) {
-        return new Publication(name, fingerprint, inPlace, atMs, nonce, standbys + more);
+    public Publication withAnotherStandby() {
+        return new Publication(name, fingerprint, inPlace, atMs, nonce, standbys + 1);
     }
 
     /** Whether this upload is of the draft's package. One without a nonce cannot go on with what has one. */

@@ -28,8 +28,6 @@ import java.util.stream.Stream;
  * @param drained the names of schedulers that shed their work
  * @param lookups the addresses that control has found for each host that is a name
  * @param leftOutPpm how many homes in a million play every title that has a fallback from there
- * @param isps the hashes of the pieces of the table of ISPs, in their order
- * @param tokenKey the public key of devices' tokens, or empty. Only control uses it, but here it outlasts a restore.
  */
 public record ServerSettings(
         ClusterSpec spec,
@@ -47,23 +45,16 @@ public record ServerSettings(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Gap> gaps,
-
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> isps,
-
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        String tokenKey) {
+        List<Gap> gaps) {
     public static final int ALL_PPM = 1_000_000;
 
     public ServerSettings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, AdmissionKeys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of(), List.of(), "");
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of());
     }
 
     public ServerSettings {
         rotations = List.copyOf(rotations);
         gaps = List.copyOf(gaps);
-        isps = List.copyOf(isps);
         lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
     }
@@ -110,7 +101,7 @@ public record ServerSettings(
         boolean mayHaveGained =
                 (mostWitnesses && 2 * origins.size() > spec.origins().size())
                         || cap.shares().stream().anyMatch(CapSplit.Share::awaitsConfirmation);
-        boolean canRenew = origins.size() >= (mostWitnesses ? 1 : table.rules().quorum());
+        boolean canRenew = origins.size() >= (mostWitnesses ? 1 : table.terms().quorum());
         return mayHaveGained && canRenew && !cap.tenures().isEmpty() ? with(cap.allHeldBy(origins, version)) : this;
     }
 
@@ -168,45 +159,30 @@ public record ServerSettings(
     }
 
     public ServerSettings withGaps(List<Gap> all) {
-        return new ServerSettings(
-                spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all, isps, tokenKey);
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all);
     }
 
     public ServerSettings withDrained(Set<String> names) {
-        return new ServerSettings(
-                spec, peerUpload, names, cap, keys, lookups, rotations, leftOutPpm, gaps, isps, tokenKey);
+        return new ServerSettings(spec, peerUpload, names, cap, keys, lookups, rotations, leftOutPpm, gaps);
     }
 
     public ServerSettings withRotations(List<Rotation> all) {
-        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm, gaps, isps, tokenKey);
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm, gaps);
     }
 
     public ServerSettings withLookups(Map<String, List<String>> found) {
-        return new ServerSettings(
-                spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm, gaps, isps, tokenKey);
-    }
-
-    public ServerSettings withIsps(List<String> hashes) {
-        return new ServerSettings(
-                spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, gaps, hashes, tokenKey);
-    }
-
-    public ServerSettings withTokenKey(String key) {
-        return new ServerSettings(
-                spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, gaps, isps, key);
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm, gaps);
     }
 
     public ServerSettings leavingOut(int ppm) {
-        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm, gaps, isps, tokenKey);
+        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm, gaps);
     }
 
     public ServerSettings with(CapSplit split) {
-        return new ServerSettings(
-                spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm, gaps, isps, tokenKey);
+        return new ServerSettings(spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm, gaps);
     }
 
     public ServerSettings with(AdmissionKeys changed) {
-        return new ServerSettings(
-                spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm, gaps, isps, tokenKey);
+        return new ServerSettings(spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm, gaps);
     }
 }

@@ -40,7 +40,7 @@ final class TitleWishes {
                 isAnswered = true;
             }
             names.forEach((name, wish) -> endIf(now.hasAllOf(name), wish));
-            ids.forEach((id, wish) -> endIf(now.canPlay(id), wish));
+            ids.forEach((id, wish) -> endIf(now.catalog().title(id) != null, wish));
         }
 
         /** Ends the rest, once no further server is to be heard. */

@@ -11,7 +11,6 @@ import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Pause;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
-import hearthcast.protocol.auth.DeviceId;
 import hearthcast.protocol.auth.HomeId;
 import java.io.IOException;
 import java.net.URI;
@@ -48,18 +47,11 @@ public final class Enrolment {
 
     private Enrolment() {}
 
-    /**
-     * The stored credentials, or else new ones, for which it waits as long as control is down. A home that is given a
-     * {@link DeviceToken} other than the one that it enrolled with gets new ones too, or it would earn for the wrong account.
-     */
+    /** The stored credentials, or else new ones, for which it waits as long as control is down. */
     public static Credentials credentials(JoinFile join, @Nullable String region, Path dataDir) throws IOException {
         List<String> names = join.regionNames();
         IdentityFile file = new IdentityFile(dataDir, join.cluster());
-        DeviceToken token = DeviceToken.parse(join.enrolmentToken());
-        if (file.exists()
-                && (token == null
-                        || token.number()
-                                == DeviceId.device(file.read().credentials().id()))) {
+        if (file.exists()) {
             Credentials stored = checked(join, dataDir, file);
             if (region != null && !names.isEmpty() && names.indexOf(region) != HomeId.region(stored.id())) {
                 LOG.warn("This box stays in the region in which it enrolled, which is not '{}'", region);

@@ -138,7 +138,6 @@ final class IdentityFile {
     void keepAsFormer() throws IOException {
         Credentials old = Files.exists(spare) ? readIfOurs(spare) : null;
         if (old != null) {
-            Files.deleteIfExists(main);
             DurableFiles.rename(spare, spare.resolveSibling(FORMER + old.id()));
         }
     }

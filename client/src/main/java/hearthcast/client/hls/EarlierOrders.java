@@ -20,7 +20,7 @@ import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out from a title's documents what an index before the third format does not state. It knows a segment by its file's
+ * Works out from a title's manifests what an index before the third format does not state. It knows a segment by its file's
  * name, so one that is listed under two initialisations gets the first. Publishing such a title again mends that.
  */
 final class EarlierOrders {
@@ -37,9 +37,9 @@ final class EarlierOrders {
         }
     }
 
-    /** What one document says. */
+    /** What one manifest says. */
     @FunctionalInterface
-    private interface Document {
+    private interface Manifest {
         /** Null if it does not name the segment. */
         @Nullable
         Place initializationOf(Place segment);
@@ -70,14 +70,14 @@ final class EarlierOrders {
                         one -> places.putIfAbsent(Segment.of(one), new Place(file, one.offset(), one.end()))));
         List<Place> played =
                 order.stream().map(one -> places.getOrDefault(one, Place.NONE)).toList();
-        Document document = documentOf(index, played);
+        Manifest manifest = manifestOf(index, played);
         List<StatedStretch> stretches = new ArrayList<>();
         Place last = null;
         for (int i = 0; i < order.size(); i++) {
             // One that is not named goes on from the last: it is the rest of a long segment, or of a SegmentList. A
             // rendition that is one file has its initialisation at its start.
             Place place = Objects.requireNonNullElse(
-                    document.initializationOf(played.get(i)), last != null ? last : Place.startOf(played.get(i).file));
+                    manifest.initializationOf(played.get(i)), last != null ? last : Place.startOf(played.get(i).file));
             if (!place.equals(last)) {
                 Bytes bytes = place.to == Long.MAX_VALUE
                         ? Bytes.beforeMedia(place.file, index.files().getOrDefault(place.file, List.of()))
@@ -91,14 +91,14 @@ final class EarlierOrders {
     }
 
     /** The first that names the most of them. Another rendition's may name some, such as a logo. */
-    private static Document documentOf(TitleIndex index, List<Place> segments) throws IOException {
-        Document best = _ -> null;
+    private static Manifest manifestOf(TitleIndex index, List<Place> segments) throws IOException {
+        Manifest best = _ -> null;
         long most = 0;
         for (var text : index.playlists().entrySet()) {
             if (most == segments.size()) {
                 break;
             }
-            Document one = TitleIndex.isMpd(text.getValue())
+            Manifest one = TitleIndex.isMpd(text.getValue())
                     ? readMpd(text.getKey(), text.getValue())
                     : readPlaylist(text.getKey(), text.getValue());
             long named = segments.stream()
@@ -112,7 +112,7 @@ final class EarlierOrders {
         return best;
     }
 
-    private static Document readPlaylist(String path, String text) {
+    private static Manifest readPlaylist(String path, String text) {
         Map<String, Place> ofFiles = new HashMap<>();
         Map<String, Place> ofRanges = new HashMap<>();
         Place map = Place.NONE;
@@ -198,7 +198,7 @@ final class EarlierOrders {
     }
 
     /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
-    private static Document readMpd(String path, String text) throws IOException {
+    private static Manifest readMpd(String path, String text) throws IOException {
         XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
         parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         // The JDK counts each &amp; against these.

@@ -7,13 +7,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Where a CDN has a title's files, under the same paths as the gateway: the URL of the top document, or of its folder.
+ * Where a CDN has a title's files, under the same paths as the gateway: the URL of the top manifest, or of its folder.
  * Its query goes on every file.
  */
 public record FallbackUrl(String text) {
     private static final int MAX_CHARS = 1_000;
 
-    /** Throws {@link BadInput} unless every home may be told it, and it is safe in a header and a document. */
+    /** Throws {@link BadInput} unless every home may be told it, and it is safe in a header and a manifest. */
     public static FallbackUrl parse(String text) {
         if (text.length() > MAX_CHARS) {
             throw new BadInput("a fallback URL has at most " + MAX_CHARS + " characters");
@@ -34,7 +34,7 @@ public record FallbackUrl(String text) {
         return new FallbackUrl(text);
     }
 
-    public boolean namesDocument() {
+    public boolean namesManifest() {
         return Uris.path(text).matches("(?i)https?://.*/.*\\.(m3u8?|mpd)");
     }
 
@@ -57,6 +57,6 @@ public record FallbackUrl(String text) {
     /** With its last slash. */
     public String folder() {
         String bare = Uris.path(text);
-        return namesDocument() ? bare.substring(0, bare.lastIndexOf('/') + 1) : bare.replaceFirst("/?$", "/");
+        return namesManifest() ? bare.substring(0, bare.lastIndexOf('/') + 1) : bare.replaceFirst("/?$", "/");
     }
 }

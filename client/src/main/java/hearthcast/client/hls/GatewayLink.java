@@ -17,8 +17,6 @@ public record GatewayLink(int end, @Nullable String query) {
     public static final Pattern ATTRIBUTE =
             Pattern.compile("(?<=[:,])(\\s*(?:[A-Z0-9-]*-URI|URI|X-ASSET-LIST)=\")([^\"]+)");
 
-    private static final List<String> WITH_ATTRIBUTES = List.of("EXT-X-DATERANGE", "EXT-X-PART", "EXT-X-PRELOAD-HINT");
-
     private static final Pattern LINE = Pattern.compile("[^\r\n]+");
 
     /** A segment's URL in an attribute, or a BaseURL that names a file, as the publisher writes them. */
@@ -45,7 +43,7 @@ public record GatewayLink(int end, @Nullable String query) {
             String uri = line.uri();
             if (uri != null) {
                 add(links, uri, found.start() + line.uriStart());
-            } else if (WITH_ATTRIBUTES.contains(line.tag())) {
+            } else if (line.tag().equals("EXT-X-DATERANGE")) {
                 for (Matcher link = ATTRIBUTE.matcher(line.text()); link.find(); ) {
                     add(links, link.group(2), found.start() + link.start(2));
                 }

@@ -2,7 +2,6 @@ package hearthcast.client.hls;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,11 +78,6 @@ public record PlaylistLine(int number, String text) {
     /** Where in the text its {@link #uri} starts. */
     int uriStart() {
         return isUri() ? text.length() - text.stripLeading().length() : uriSpan().start;
-    }
-
-    /** Of a key or a map: a later tag of the same role replaces it. */
-    public String role() {
-        return tag().equals("EXT-X-MAP") ? tag() : Objects.requireNonNullElse(attribute("KEYFORMAT"), "identity");
     }
 
     /** The same line with its {@link #uri} replaced. */

@@ -21,7 +21,7 @@ public record StatedStretch(
     public record Bytes(String file, long from, long to) {
         public static final Bytes NONE = new Bytes("", 0, 0);
 
-        /** Equal for a file's initialisation with its index and without, which documents count either way. */
+        /** Equal for a file's initialisation with its index and without, which manifests count either way. */
         public Bytes beginning() {
             return new Bytes(file, from, from);
         }

@@ -30,7 +30,6 @@ import java.util.zip.InflaterInputStream;
  * @param writtenMs by a live publisher's calendar, or 0
  * @param orders by track, how each rendition on demand is played. Empty in the formats before the third.
  * @param hasDeltas whether it and the later ones of its edition can be had by {@link IndexDeltas}
- * @param parts by the track of their segments, for the renditions that are published in parts just now
  */
 public record TitleIndex(
         String entry,
@@ -40,8 +39,7 @@ public record TitleIndex(
         boolean hasEnded,
         long writtenMs,
         Map<Integer, List<StatedStretch>> orders,
-        boolean hasDeltas,
-        Map<Integer, TrackParts> parts) {
+        boolean hasDeltas) {
     private static final int FIRST_FORMAT = 1;
 
     /**
@@ -76,7 +74,7 @@ public record TitleIndex(
         }
     }
 
-    /** As the formats before the third have it, where only a document's text shows the end. */
+    /** As the formats before the third have it, where only a manifest's text shows the end. */
     public TitleIndex(String entry, Map<String, String> playlists, Map<String, List<Piece>> files, List<Rung> rungs) {
         this(entry, playlists, files, rungs, playlists.values().stream().anyMatch(TitleIndex::isEnded), 0, Map.of());
     }
@@ -93,20 +91,7 @@ public record TitleIndex(
         this(entry, playlists, files, rungs, hasEnded, writtenMs, orders, false);
     }
 
-    /** One without parts. */
-    public TitleIndex(
-            String entry,
-            Map<String, String> playlists,
-            Map<String, List<Piece>> files,
-            List<Rung> rungs,
-            boolean hasEnded,
-            long writtenMs,
-            Map<Integer, List<StatedStretch>> orders,
-            boolean hasDeltas) {
-        this(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, Map.of());
-    }
-
-    /** The index of edition {@code id}, for a later edition to carry on from. Parts stay behind. */
+    /** The index of edition {@code id}, for a later edition to carry on from. */
     public TitleIndex inheritedFrom(int id) {
         Map<String, List<Piece>> inherited = new HashMap<>(files);
         inherited.replaceAll((_, pieces) ->
@@ -130,7 +115,7 @@ public record TitleIndex(
                 .toList();
     }
 
-    /** Whether one of the {@link #playlists} is a DASH document. */
+    /** Whether one of the {@link #playlists} is a DASH manifest. */
     public static boolean isMpd(String text) {
         return text.startsWith("<");
     }
@@ -197,15 +182,8 @@ public record TitleIndex(
                 out.writeByte(order.getKey());
                 writeOrder(out, order.getValue());
             }
-            if (hasDeltas || !parts.isEmpty()) {
-                out.writeBoolean(hasDeltas);
-            }
-            if (!parts.isEmpty()) {
-                out.writeByte(parts.size());
-                for (var track : new TreeMap<>(parts).entrySet()) {
-                    out.writeByte(track.getKey());
-                    track.getValue().write(out);
-                }
+            if (hasDeltas) {
+                out.writeBoolean(true);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -247,12 +225,7 @@ public record TitleIndex(
             for (int left = in.readInt(); left > 0; left--) {
                 orders.put(in.readUnsignedByte(), readOrder(in));
             }
-            boolean hasDeltas = in.read() > 0;
-            Map<Integer, TrackParts> parts = new HashMap<>();
-            for (int left = in.read(); left > 0; left--) {
-                parts.put(in.readUnsignedByte(), TrackParts.read(in));
-            }
-            return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, parts);
+            return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, in.read() > 0);
         }
     }
 
@@ -264,8 +237,8 @@ public record TitleIndex(
         return format;
     }
 
-    private static boolean isEnded(String document) {
-        return isMpd(document) ? document.contains(" type=\"static\"") : document.endsWith("#EXT-X-ENDLIST\n");
+    private static boolean isEnded(String manifest) {
+        return isMpd(manifest) ? manifest.contains(" type=\"static\"") : manifest.endsWith("#EXT-X-ENDLIST\n");
     }
 
     /** Each number is written as the step from the last, which deflates to next to nothing. */

@@ -36,7 +36,7 @@ public final class TrackLayout {
 
     private TrackLayout() {}
 
-    /** Whether a path or document has names that the publisher made up, and that its source therefore lacks. */
+    /** Whether a path or manifest has names that the publisher made up, and that its source therefore lacks. */
     public static boolean hasOwnNames(String text) {
         return OWN_FOLDER.matcher(text).find();
     }

@@ -3,14 +3,11 @@ package hearthcast.client.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
-import hearthcast.client.cluster.RegionSpec;
-import hearthcast.client.cluster.Role;
-import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
-import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -43,12 +40,13 @@ class ExcerptTest {
     private static final int IDS = 3 * CatalogPage.IDS;
     private static final List<Track> LADDER = List.of(new Track(800, 400_000, 4_000, 300, Track.NONE, 900_000));
 
-    private static final ClusterSpec SPEC = new ClusterSpec(
-            12_500_000,
-            List.of(new RegionSpec("north", Region.UNLIMITED, 1, servers(Role.SCHEDULER, "north", 2, 2310))),
-            servers(Role.ORIGIN, "", 1, 2210),
-            servers(Role.LEDGER, "", 3, 2110),
-            servers(Role.CONTROL, "", 3, 2010));
+    private static final ClusterSpec SPEC = ClusterFile.parse("cluster.toml", """
+            control = [{port = 2010}, {port = 2020}, {port = 2030}]
+            ledger = [{port = 2110}, {port = 2120}, {port = 2130}]
+            origin = [{port = 2210}]
+            region = [{name = "north", shards_per_scheduler = 1, scheduler = [{port = 2310}, {port = 2320}]}]
+            central = {cap_mbps = 100}
+            """);
 
     private final PrivateKey key =
             KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPrivate();
@@ -349,15 +347,5 @@ class ExcerptTest {
         return home == null
                 ? Excerpt.of(frame, offered, 0)
                 : home.movedTo(frame).unfolded(offered);
-    }
-
-    private static List<Server> servers(Role role, String region, int count, int firstPort) {
-        return IntStream.range(0, count)
-                .mapToObj(i -> {
-                    int port = firstPort + 10 * i;
-                    return new Server(
-                            role, region, i, "127.0.0.1", port, port + 1, port + 2, role.isReplicated() ? port + 3 : 0);
-                })
-                .toList();
     }
 }

@@ -270,7 +270,7 @@ final class LeaseWorld {
                 if (grantor.lease != null || (grantor.origin < 0 && grantor.heardControl)) {
                     ShareLease.Leave leave = grantor.lease != null
                             ? grantor.lease.onRenewal(
-                                    origin, renewal.rulesVersion(), renewal.binding(), grantor.clockUs())
+                                    origin, renewal.termsVersion(), renewal.binding(), grantor.clockUs())
                             : new ShareLease.Leave(grantor.table().grantedBytesPerS(origin), false);
                     send(grantor, host, () -> lease.onLeave(renewal, grantor, leave));
                 }

@@ -36,29 +36,17 @@ class PlayedTest {
                 AdminClient client = AdminClient.of(tls, null)) {
             played.add(Played.Count.PEER, 1_000);
             played.tell(
-                    client.withTimeout(Duration.ofMillis(100)),
-                    Hosts.url(LOOPBACK, paused.getLocalPort()),
-                    ME,
-                    null,
-                    true);
+                    client.withTimeout(Duration.ofMillis(100)), Hosts.url(LOOPBACK, paused.getLocalPort()), ME, null);
             played.add(Played.Count.PEER, 5);
 
             played.tell(
                     client.withTimeout(Duration.ofMinutes(1)),
                     Hosts.url(LOOPBACK, well.getAddress().getPort()),
                     ME,
-                    null,
-                    true);
+                    null);
         } finally {
             well.stop(0);
         }
         assertThat(heard.getFirst().counts()).containsEntry(Played.Count.PEER, 5L);
-    }
-
-    @Test
-    void anEarlierReleasesReportIsRead() {
-        String report = "{\"home\":1,\"epoch\":0,\"counts\":{\"PEER\":5},\"editions\":[]}";
-
-        assertThat(Json.MAPPER.readValue(report, Played.Report.class).viewing()).isEmpty();
     }
 }

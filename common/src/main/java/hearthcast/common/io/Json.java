@@ -1,7 +1,6 @@
 package hearthcast.common.io;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -18,7 +17,7 @@ public final class Json {
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .addMixIn(Track.class, TrackSinceFirstVersion.class)
             .addMixIn(Title.class, TitleSinceFirstVersion.class)
-            .addModule(TextJson.module())
+            .addModule(NonceJson.module())
             .build();
 
     /** A title from before these fields must keep its bytes, since its page is known by its hash. */
@@ -28,9 +27,6 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean lowerUnproven();
-
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        int partMs();
     }
 
     /** Likewise. */
@@ -40,9 +36,6 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         long programme();
-
-        @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        Embargo embargo();
     }
 
     private Json() {}

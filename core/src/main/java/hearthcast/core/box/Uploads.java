@@ -4,15 +4,14 @@ import hearthcast.core.catalog.Reel;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.HomeCounter;
-import hearthcast.protocol.auth.Appraisal;
 import hearthcast.protocol.auth.Grant;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Honoured;
-import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,13 +29,11 @@ final class Uploads implements Source {
     interface Host {
         boolean isLending();
 
-        /** Those of this segment that the box can send. */
-        long pieces(Reel reel, long segment);
+        /** The chunks of this segment that the box can send. */
+        int chunks(Reel reel, long segment);
 
         void onUsed(Guest guest, int rung);
     }
-
-    final SentBytes sent = new SentBytes();
 
     private final HomeLink link;
     private final Host host;
@@ -72,17 +69,17 @@ final class Uploads implements Source {
         if (guest == null || address == 0 || !ticket.covers(first, end)) {
             return turnAway(HomeCounter.LEASES_FORGED);
         }
-        int index = GrantNumbers.index(ticket.number());
+        int index = Run.index(ticket.number());
         int rung = guest.reel.rung(ticket.segment());
         if (!guest.accept(ticket, address)
                 || now >= guest.grant.endUs()
-                || index >= GrantNumbers.leases(guest.grant.mint())
+                || index >= Run.leases(guest.grant.mint())
                 || link.directory().isLatelyRevoked(guest.grant.holder())) {
             return turnAway(HomeCounter.LEASES_STALE);
         }
         if (index < guest.leases
                 || !guest.mayTake(ticket.segment())
-                || (Pieces.mask(first, end) & ~host.pieces(guest.reel, ticket.segment())) != 0) {
+                || (Chunks.mask(first, end) & ~host.chunks(guest.reel, ticket.segment())) != 0) {
             // The holder is out of date.
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
@@ -96,7 +93,7 @@ final class Uploads implements Source {
         leases.add(lease);
         guest.leases = index + 1;
         guest.isServed = true;
-        subscribers.onLeased(guest, ticket.segment(), (int) Pieces.mask(first, end));
+        subscribers.onLeased(guest, ticket.segment(), Chunks.mask(first, end));
         link.counters().increment(HomeCounter.UPLOADS);
         link.env().wakeAt(lease.expiresUs);
         return lease;
@@ -163,7 +160,7 @@ final class Uploads implements Source {
     }
 
     private @Nullable Guest guestOf(Ticket ticket) {
-        Guest guest = guests.find(ticket.term(), GrantNumbers.grant(ticket.number()));
+        Guest guest = guests.find(ticket.term(), Run.grant(ticket.number()));
         Grant grant = guest == null ? null : guest.grant;
         boolean matches = grant != null
                 && ticket.box() == grant.box()
@@ -226,10 +223,9 @@ final class Uploads implements Source {
 
         @Override
         protected void onProof(Proof proof) {
-            sent.add(guest.grant, Math.min(proof.bytes(), GrantNumbers.leaseBytes(ticket.mint())));
-            if (!GrantNumbers.isPaid(ticket.mint())) {
+            if (!Run.isPaid(ticket.mint())) {
                 return;
-            } else if (proof.bytes() > GrantNumbers.leaseBytes(ticket.mint())
+            } else if (proof.bytes() > Run.leaseBytes(ticket.mint())
                     || link.nowUs() - endedUs > Outbox.LATEST_PROOF_US) {
                 link.counters().increment(HomeCounter.PROOFS_MISSING);
                 return;
@@ -244,16 +240,7 @@ final class Uploads implements Source {
                     ticket.mint(),
                     proof.proof(),
                     Receipt.OF_RUN);
-
-            outbox.add(alone, alone.asTotal(proof.totalBytes(), proof.totalProof()), this::isFit);
-        }
-
-        /** A holder could otherwise have an honest box's pay held, by signing for too much. */
-        private boolean isFit(Receipt receipt) {
-            boolean isExcessive =
-                    Appraisal.isExceeded(receipt.mint(), receipt.number(), receipt.bytes(), receipt.isTotal());
-            link.counters().add(HomeCounter.PROOFS_MISSING, isExcessive && !receipt.isTotal() ? 1 : 0);
-            return !isExcessive;
+            outbox.add(alone, alone.asTotal(proof.totalBytes(), proof.totalProof()));
         }
     }
 }

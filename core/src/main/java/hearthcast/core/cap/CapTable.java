@@ -8,15 +8,15 @@ import java.util.Map;
  *
  * @param <S> a server
  * @param holdings by index, those of retired origins too
- * @param rulesVersion the directory in which the rules, the cap or the grantors last changed
+ * @param termsVersion the directory in which the terms, the cap or the grantors last changed
  * @param settled whether every origin has pledged since, and nobody else holds any of the origins' part
  * @param origins those that are not retired, by index
  * @param witnesses the schedulers and ledger replicas
  */
 public record CapTable<S>(
         List<Holding> holdings,
-        LeaseRules rules,
-        long rulesVersion,
+        LeaseTerms terms,
+        long termsVersion,
         boolean settled,
         Map<Integer, S> origins,
         List<S> controls,
@@ -31,7 +31,7 @@ public record CapTable<S>(
     /** A cluster with one origin. */
     public static <S> CapTable<S> ofOne(S origin, long bytesPerS) {
         List<Holding> whole = List.of(new Holding(bytesPerS, 0, Tenure.FIXED));
-        return new CapTable<>(whole, LeaseRules.among(1, bytesPerS), 0, false, Map.of(0, origin), List.of(), List.of());
+        return new CapTable<>(whole, LeaseTerms.among(1, bytesPerS), 0, false, Map.of(0, origin), List.of(), List.of());
     }
 
     /** What a grantor with this version answers. Nothing, for an index that is not listed. */
@@ -43,8 +43,8 @@ public record CapTable<S>(
     public boolean awaitsPledge(int origin) {
         Tenure tenure = tenure(origin);
         return origins.containsKey(origin)
-                && tenure.pledgedInVersion() < rulesVersion
-                && (rules.quorum() > 1 || !tenure.rules().equals(LeaseRules.NONE));
+                && tenure.pledgedInVersion() < termsVersion
+                && (terms.quorum() > 1 || !tenure.terms().equals(LeaseTerms.NONE));
     }
 
     Tenure tenure(int origin) {

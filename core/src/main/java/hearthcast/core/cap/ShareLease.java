@@ -70,7 +70,7 @@ public final class ShareLease<S> {
                 Grantors kind, List<S> grantors, CapTable<S> table, Footing footing, boolean binding, long askedUs) {
             this.kind = kind;
             this.grantors = grantors;
-            this.quorum = kind == Grantors.ORIGINS ? table.rules().quorum() - 1 : CapTable.most(grantors);
+            this.quorum = kind == Grantors.ORIGINS ? table.terms().quorum() - 1 : CapTable.most(grantors);
             this.table = table;
             this.footing = footing;
             this.binding = binding;
@@ -81,8 +81,8 @@ public final class ShareLease<S> {
             return grantors;
         }
 
-        public long rulesVersion() {
-            return table.rulesVersion();
+        public long termsVersion() {
+            return table.termsVersion();
         }
 
         public Footing footing() {
@@ -95,7 +95,7 @@ public final class ShareLease<S> {
         }
     }
 
-    private record Span(long bytesPerS, long untilUs, long rulesVersion) {}
+    private record Span(long bytesPerS, long untilUs, long termsVersion) {}
 
     private final int me;
     private final List<Span> leases = new ArrayList<>();
@@ -112,20 +112,20 @@ public final class ShareLease<S> {
         this.me = me;
         this.table = table;
         dueUs = nowUs;
-        LeaseRules pledged = table.tenure(me).rules();
-        LeaseRules loosest = pledged.or(table.rules());
+        LeaseTerms pledged = table.tenure(me).terms();
+        LeaseTerms loosest = pledged.or(table.terms());
         if (Long.bitCount(loosest.origins()) > 2) {
             // It may have made a promise just before it stopped, and so waits out the longest.
-            boolean underOlderTerms = !pledged.equals(LeaseRules.NONE) && table.awaitsPledge(me);
+            boolean underOlderTerms = !pledged.equals(LeaseTerms.NONE) && table.awaitsPledge(me);
             promises.add(new Span(
-                    loosest.evenBytesPerS(), nowUs + OUTLASTED_US, underOlderTerms ? -1 : table.rulesVersion()));
+                    loosest.evenBytesPerS(), nowUs + OUTLASTED_US, underOlderTerms ? -1 : table.termsVersion()));
         }
     }
 
     /** Takes a newer directory. */
     public void follow(CapTable<S> next, long nowUs) {
         if (needsNobody()) {
-            leases.add(new Span(granted(), nowUs + LEASE_US, table.rulesVersion()));
+            leases.add(new Span(granted(), nowUs + LEASE_US, table.termsVersion()));
         }
         if (next.grantedBytesPerS(me) > granted()) {
             dueUs = nowUs;
@@ -140,7 +140,7 @@ public final class ShareLease<S> {
             leased = nowUs < lease.untilUs ? Math.max(leased, lease.bytesPerS) : leased;
         }
         long usable = Math.min(granted(), leased);
-        if (nowUs < pact.untilUs && pact.rulesVersion == table.rulesVersion()) {
+        if (nowUs < pact.untilUs && pact.termsVersion == table.termsVersion()) {
             usable = Math.max(usable, pact.bytesPerS);
         }
         for (Span promise : promises) {
@@ -151,11 +151,11 @@ public final class ShareLease<S> {
 
     /**
      * Whether it may tell control that it keeps to its table. Not while another origin may be sending under a pact on
-     * older rules, since only what this one still holds covers that.
+     * older terms, since only what this one still holds covers that.
      */
     public boolean mayConfirm(long nowUs) {
         return promises.stream()
-                .noneMatch(promise -> nowUs < promise.untilUs && promise.rulesVersion != table.rulesVersion());
+                .noneMatch(promise -> nowUs < promise.untilUs && promise.termsVersion != table.termsVersion());
     }
 
     /** The questions to send now. Call it several times a second. */
@@ -179,7 +179,7 @@ public final class ShareLease<S> {
                 boolean binding = kind == Grantors.ORIGINS
                         && isShort()
                         && nowUs - allAgreedUs < 3 * RENEW_US
-                        && agree(table.rulesVersion(), true, nowUs);
+                        && agree(table.termsVersion(), true, nowUs);
                 renewals.add(new Renewal<>(kind, grantors(kind), table, footing(nowUs), binding, nowUs));
             }
         }
@@ -197,7 +197,7 @@ public final class ShareLease<S> {
                     .toList()
                     .get(renewal.quorum - 1);
             leases.removeIf(lease -> lease.bytesPerS <= bytesPerS && lease.untilUs <= untilUs);
-            leases.add(new Span(bytesPerS, untilUs, renewal.rulesVersion()));
+            leases.add(new Span(bytesPerS, untilUs, renewal.termsVersion()));
             boolean byControl = renewal.kind == Grantors.CONTROL;
             if (byControl) {
                 controlAnsweredUs = Math.max(controlAnsweredUs, renewal.askedUs);
@@ -212,23 +212,23 @@ public final class ShareLease<S> {
             allAgreedUs = Math.max(allAgreedUs, renewal.askedUs);
             if (renewal.binding && untilUs > pact.untilUs) {
                 // Control rounds the others' shares down, and may give out what is left over.
-                long even = renewal.table.rules().evenBytesPerS() - renewal.grantors.size();
-                pact = new Span(even, untilUs, renewal.rulesVersion());
+                long even = renewal.table.terms().evenBytesPerS() - renewal.grantors.size();
+                pact = new Span(even, untilUs, renewal.termsVersion());
             }
         }
     }
 
     /** Answers another origin's renewal. */
-    public Leave onRenewal(int origin, long rulesVersion, boolean binding, long nowUs) {
-        return new Leave(table.grantedBytesPerS(origin), agree(rulesVersion, binding, nowUs));
+    public Leave onRenewal(int origin, long termsVersion, boolean binding, long nowUs) {
+        return new Leave(table.grantedBytesPerS(origin), agree(termsVersion, binding, nowUs));
     }
 
-    private boolean agree(long rulesVersion, boolean binding, long nowUs) {
-        boolean agrees = table.settled() && rulesVersion == table.rulesVersion();
+    private boolean agree(long termsVersion, boolean binding, long nowUs) {
+        boolean agrees = table.settled() && termsVersion == table.termsVersion();
         if (agrees && binding) {
-            long even = table.rules().evenBytesPerS();
-            promises.removeIf(promise -> promise.rulesVersion == rulesVersion && promise.bytesPerS == even);
-            promises.add(new Span(even, nowUs + OUTLASTED_US, rulesVersion));
+            long even = table.terms().evenBytesPerS();
+            promises.removeIf(promise -> promise.termsVersion == termsVersion && promise.bytesPerS == even);
+            promises.add(new Span(even, nowUs + OUTLASTED_US, termsVersion));
         }
         return agrees;
     }
@@ -257,10 +257,10 @@ public final class ShareLease<S> {
     }
 
     private boolean isShort() {
-        return granted() < table.rules().evenBytesPerS();
+        return granted() < table.terms().evenBytesPerS();
     }
 
     private boolean needsNobody() {
-        return table.rules().quorum() <= 1;
+        return table.terms().quorum() <= 1;
     }
 }

@@ -66,10 +66,6 @@ public final class Account {
                         words[at + PERIOD_COPY_BYTES + age]);
     }
 
-    public Statement statement(int period, PayBounds bounds) {
-        return new Statement(in(period), dealings().in(period), bounds);
-    }
-
     /** Whether it has been credited in a later period. */
     public boolean isAfter(int period) {
         return half(PERIOD_HALF) > period;
@@ -77,10 +73,6 @@ public final class Account {
 
     long box() {
         return words[at + BOX];
-    }
-
-    Dealings dealings() {
-        return new Dealings(records, record);
     }
 
     Credited credited() {
@@ -95,7 +87,6 @@ public final class Account {
     /** A cheap check that reads every cache line that a credit or a copy touches. */
     boolean isSound(long box) {
         return box() == box
-                && dealings().isSound()
                 && words[at + PERIOD_BYTES] <= words[at + BYTES]
                 && Integer.toUnsignedLong(half(PERIOD_RECEIPTS_HALF + PERIODS - 1)) <= words[at + RECEIPTS]
                 && words[at + WORDS - 1] <= words[at + BYTES]

@@ -18,6 +18,7 @@ final class AccountTable {
     private final List<Records> pages = new ArrayList<>();
     private final Long2LongHashMap[] slots = new Long2LongHashMap[1 << INDEX_BITS];
     private int size;
+    private int boxes;
 
     AccountTable() {
         Arrays.setAll(slots, _ -> new Long2LongHashMap(ABSENT));
@@ -26,6 +27,10 @@ final class AccountTable {
     /** Counts the records of {@link BlindStarts} too. */
     int size() {
         return size;
+    }
+
+    int boxes() {
+        return boxes;
     }
 
     int find(long box) {
@@ -37,33 +42,17 @@ final class AccountTable {
      * loops this short the processor overlaps the misses, which it cannot do while crediting.
      */
     void findOrOpen(long[] boxes, int count, int[] found) {
-        findAll(boxes, count, found);
-        for (int i = 0; i < count; i++) {
-            requireSound(at(found[i]).isSound(boxes[i]), boxes[i]);
-        }
-    }
-
-    /** The same for homes of which only the {@link Dealings} are needed. */
-    void findOrOpenHolders(long[] homes, int count, int[] found) {
-        findAll(homes, count, found);
-        for (int i = 0; i < count; i++) {
-            requireSound(at(found[i]).dealings().isSound(), homes[i]);
-        }
-    }
-
-    private static void requireSound(boolean isSound, long box) {
-        if (!isSound) {
-            throw new IllegalStateException("the account of box " + box + " is corrupt");
-        }
-    }
-
-    private void findAll(long[] boxes, int count, int[] found) {
         for (int i = 0; i < count; i++) {
             found[i] = find(boxes[i]);
         }
         for (int i = 0; i < count; i++) {
             if (found[i] == ABSENT) {
                 found[i] = findOrOpen(boxes[i]);
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            if (!at(found[i]).isSound(boxes[i])) {
+                throw new IllegalStateException("the account of box " + boxes[i] + " is corrupt");
             }
         }
     }
@@ -81,7 +70,7 @@ final class AccountTable {
         size = Math.incrementExact(size);
         index(box).put(box, slot);
         at(slot).open(box);
-
+        boxes += at(slot).isAccount() ? 1 : 0;
         return slot;
     }
 

@@ -13,7 +13,6 @@ public sealed class Accounts permits OldAccounts {
     private final List<Scan> scans = new ArrayList<>();
     private final LedgerEntry.Decoded entry = new LedgerEntry.Decoded();
     private final int[] slots = new int[LedgerEntry.MAX_CLAIMS];
-    private final int[] holderSlots = new int[LedgerEntry.MAX_CLAIMS];
     private final Reconciler reconciler = new Reconciler(this);
 
     // The reconcilers change these two.
@@ -21,8 +20,6 @@ public sealed class Accounts permits OldAccounts {
     Doubt doubt;
 
     private List<Ancestry.Fork> forks;
-    private AmendmentBook amendments;
-    private int boxes;
     private long receipts;
     private long bytes;
 
@@ -35,7 +32,6 @@ public sealed class Accounts permits OldAccounts {
         this.periods = preamble.periods();
         this.doubt = preamble.doubt();
         this.forks = preamble.forks();
-        this.amendments = preamble.amendments();
     }
 
     public void restore(Records chunk) {
@@ -43,7 +39,6 @@ public sealed class Accounts permits OldAccounts {
             Account account = new Account(chunk, record);
             table.copyIn(table.open(account.box()), chunk, record);
             if (account.isAccount()) {
-                boxes += Long.signum(account.total().receipts());
                 receipts += account.total().receipts();
                 bytes += account.total().bytes();
             }
@@ -85,14 +80,10 @@ public sealed class Accounts permits OldAccounts {
         }
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
-        table.findOrOpenHolders(entry.holders, entry.counted, holderSlots);
         byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
         // Apart from crediting, so that the copies' cache misses overlap.
         for (int run = 0; run < entry.runs; run++) {
             beforeChange(slots[run]);
-        }
-        for (int holder = 0; holder < entry.counted; holder++) {
-            beforeChange(holderSlots[holder]);
         }
         for (int run = 0, claim = 0; run < entry.runs; run++) {
             for (; claim < entry.ends[run]; claim++) {
@@ -118,14 +109,11 @@ public sealed class Accounts permits OldAccounts {
 
     /** Every box that has been credited. */
     public void forEach(Consumer<Balance> action) {
-        accounts()
-                .map(account -> account.total().balance())
-                .filter(balance -> balance.receipts() > 0)
-                .forEach(action);
+        accounts().map(account -> account.total().balance()).forEach(action);
     }
 
     public Scan scan() {
-        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks, amendments));
+        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks));
         scans.add(scan);
         return scan;
     }
@@ -134,13 +122,8 @@ public sealed class Accounts permits OldAccounts {
         return periods;
     }
 
-    public AmendmentBook amendments() {
-        return amendments;
-    }
-
-    /** How many have been credited. Homes that have only fetched have records too. */
     public int boxes() {
-        return boxes;
+        return table.boxes();
     }
 
     public long receipts() {
@@ -189,7 +172,6 @@ public sealed class Accounts permits OldAccounts {
         Account ours = table.at(toChange(theirTotal.box()));
         Earned paid = ours.total().less(ours.in(periods.open())).atLeast(theirTotal.less(theirOpen));
         set(ours, paid, theirOpen.plus(more));
-        ours.dealings().forget(periods.open());
     }
 
     /** Takes credit out of the open period and the totals, which have it twice. */
@@ -204,7 +186,6 @@ public sealed class Accounts permits OldAccounts {
         Account account = table.at(toChange(credit.box()));
         Earned open = account.in(periods.open()).less(credit);
         set(account, account.total().less(open), open);
-        account.dealings().forget(periods.open());
     }
 
     /** A close that is adopted later may remember any ordinary term, and would take the leases below it for paid. */
@@ -227,7 +208,6 @@ public sealed class Accounts permits OldAccounts {
             }
             case Order.Adopt(Records closed, int openPeriod, int known) -> reconciler.adopt(closed, openPeriod, known);
             case Order.Settle(Settlement told) -> reconciler.settle(told);
-            case Order.Amend(Amendment given, long nowMs) -> amendments = amendments.with(given, nowMs);
             case Order.RollBack(int after) -> {
                 if (after == periods.open() && !reconciler.recallsRestore()) {
                     reconciler.doubt(false, false);
@@ -253,19 +233,7 @@ public sealed class Accounts permits OldAccounts {
         Account.Outcome outcome = remember(slot, term, entry.depths[run], number, entry.form(claim));
         if (outcome == Account.Outcome.FRESH) {
             int earned = entry.bytes(claim);
-            Account account = table.at(slots[run]);
-            account.credit(earned, entry.isCopy(claim), periods.open());
-            boxes += account.total().receipts() == 1 ? 1 : 0;
-            if (entry.signed > 0) {
-                long signer = entry.signers[claim];
-                account.dealings().served(signer, earned, periods.open());
-                if (Signatory.isCounted(signer)) {
-                    Dealings holder =
-                            table.at(table.find(Signatory.holder(signer))).dealings();
-                    holder.fetched(
-                            signer, Math.max(earned, Signatory.SAMPLE_BYTES), entry.isCopy(claim), periods.open());
-                }
-            }
+            table.at(slots[run]).credit(earned, entry.isCopy(claim), periods.open());
             receipts++;
             bytes += earned;
             if (doubt.takesNotes()) {
@@ -278,7 +246,6 @@ public sealed class Accounts permits OldAccounts {
 
     private void set(Account account, Earned paid, Earned open) {
         Earned total = paid.plus(open);
-        boxes += Long.signum(total.receipts()) - Long.signum(account.total().receipts());
         receipts += total.receipts() - account.total().receipts();
         bytes += total.bytes() - account.total().bytes();
         account.set(total, open, periods.open());

@@ -1,8 +1,8 @@
 package hearthcast.core.ledger;
 
 import hearthcast.core.ledger.Account.Outcome;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 
 /**
  * The memory of which leases were credited: a view of four words and one more that holds two ints. It takes one of
@@ -23,7 +23,7 @@ final class Credited {
     static final int TERMS = 2;
     static final int NUMBERS = Long.SIZE;
 
-    private static final int MARK_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(GrantNumbers.MAX_LEASES);
+    private static final int MARK_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Run.MAX_LEASES);
     private static final long MARK_MASK = (1L << MARK_BITS) - 1;
     private static final int MARKS_PER_WORD = Long.SIZE / MARK_BITS;
 
@@ -57,15 +57,14 @@ final class Credited {
         boolean holdsRuns = top(1) == HOLDS_RUNS;
         if (form != Receipt.SINGLE) {
             if (term > highestTerm()) {
-                setSingles(0, term, GrantNumbers.grant(number), 0);
+                setSingles(0, term, Run.grant(number), 0);
                 setSingles(1, 0, HOLDS_RUNS, 0);
                 olderMarks[record] = Records.marks(Depth.grants(depth) - GRANTS);
                 gaps.clear();
             } else if (term < highestTerm() || !holdsRuns) {
                 return Outcome.TOO_OLD;
             }
-            return rememberOfRun(
-                    GrantNumbers.grant(number), GrantNumbers.index(number) + 1, form == Receipt.TOTAL, depth);
+            return rememberOfRun(Run.grant(number), Run.index(number) + 1, form == Receipt.TOTAL, depth);
         }
         if (holdsRuns) {
             if (term <= highestTerm()) {
@@ -90,7 +89,7 @@ final class Credited {
         }
         long reached = older < 0 ? markOf(grant) : olderMarks[record][older];
         int first = isTotal ? 0 : mark - 1;
-        int number = GrantNumbers.number(grant, first);
+        int number = Run.number(grant, first);
         if (first < reached) {
             int leases = mark - first;
             int skipped = gaps.count(number, number + leases);
@@ -101,8 +100,7 @@ final class Credited {
             return skipped == 0 && (mark == reached || !isTotal) ? Outcome.REPEAT : Outcome.TOO_OLD;
         }
         if (first > reached) {
-            gaps.add(
-                    GrantNumbers.number(grant, (int) reached), number, top(0) - GRANTS - olderMarks[record].length + 1);
+            gaps.add(Run.number(grant, (int) reached), number, top(0) - GRANTS - olderMarks[record].length + 1);
         }
         if (older < 0) {
             words[markWord(grant)] += (mark - reached) << markShift(grant);

@@ -3,12 +3,11 @@ package hearthcast.core.ledger;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
-import hearthcast.protocol.auth.Appraisal;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.RecallDecoder;
 import hearthcast.protocol.message.RecalledEncoder;
 import hearthcast.protocol.message.RedirectEncoder;
@@ -66,10 +65,6 @@ public final class Front implements Node {
     private Waiting gathering = new Waiting();
     private long appendAtUs;
     private int uncommittedEntries;
-    private int uncountedBytes;
-
-    /** Of the receipt that was checked last. It saves a MAC. */
-    private boolean isAppraised;
 
     public Front(Env env, int group, int replica, Supplier<Keyring> keys, CreditLog log) {
         this(env, group, replica, keys, () -> false, log);
@@ -209,36 +204,13 @@ public final class Front implements Node {
                         receipts.number(),
                         receipts.bytes(),
                         form,
-                        form != Receipt.SINGLE && GrantNumbers.isForCopy(receipts.mint()));
-                entry.signedBy(signatory(receipts, form));
+                        form != Receipt.SINGLE && Run.isForCopy(receipts.mint()));
             }
         }
     }
 
-    /**
-     * A holder's record is a cache miss or two on the one thread that applies the log, which trebled that thread's work. So small receipts
-     * take turns to count for each other. No home can tell whose turn it is.
-     */
-    private long signatory(SubmitDecoder.ReceiptsDecoder receipt, int form) {
-        long mint = receipt.mint();
-        int bytes = receipt.bytes();
-        long signer = isAppraised
-                ? Signatory.of(
-                        receipt.holder(),
-                        Appraisal.pairing(mint),
-                        Appraisal.isExceeded(mint, receipt.number(), bytes, form == Receipt.TOTAL))
-                : Signatory.of(receipt.holder(), Appraisal.Pairing.FORCED, false);
-        uncountedBytes += Math.min(bytes, Signatory.SAMPLE_BYTES);
-        if (uncountedBytes < Signatory.SAMPLE_BYTES) {
-            return signer;
-        }
-        uncountedBytes -= Signatory.SAMPLE_BYTES;
-        return Signatory.counted(signer);
-    }
-
     /** Null if a scheduler minted the lease for this box, it covers the bytes, and its holder vouches for them. */
     private @Nullable Verdict check(long box, SubmitDecoder.ReceiptsDecoder receipt, int form, Keyring keyring) {
-        isAppraised = false;
         if (form > Receipt.TOTAL) {
             return UNDECIDED;
         }
@@ -283,12 +255,9 @@ public final class Front implements Node {
     /** The most that this receipt of a run can earn, or -1 if its lease was not granted. */
     private long runBytes(long box, SubmitDecoder.ReceiptsDecoder receipt, int form) {
         long mint = receipt.mint();
-        int grant = GrantNumbers.grant(receipt.number());
-        isAppraised = mac.isAppraisedMint(box, receipt.term(), grant, receipt.holder(), mint);
-        boolean granted = GrantNumbers.index(receipt.number()) < GrantNumbers.leases(mint)
-                && (isAppraised || mac.isRunMint(box, receipt.term(), grant, receipt.holder(), mint));
-        long most =
-                form == Receipt.TOTAL ? GrantNumbers.totalBytes(mint, receipt.number()) : GrantNumbers.leaseBytes(mint);
+        boolean granted = Run.index(receipt.number()) < Run.leases(mint)
+                && mac.isRunMint(box, receipt.term(), Run.grant(receipt.number()), receipt.holder(), mint);
+        long most = form == Receipt.TOTAL ? Run.totalBytes(mint, receipt.number()) : Run.leaseBytes(mint);
         return granted ? most : -1;
     }
 

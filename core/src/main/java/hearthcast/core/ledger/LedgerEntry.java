@@ -2,7 +2,6 @@ package hearthcast.core.ledger;
 
 import hearthcast.protocol.auth.Receipt;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,13 +17,11 @@ import org.jspecify.annotations.Nullable;
  *            The top bit of the number marks a lease of a granted run, and that of the bytes a copy.
  *            The top bit of the box says that a {@link Depth}, u8, comes before the count, and that one's top
  *            bit that each claim is for its grant's earlier leases too.
- * SIGNED     a count i32, a {@link Signatory} i64 for each claim, and then the body of CLAIMS
- * CLOSE      atMs i64, groups i32, periods closed before it i32, {@link PayBounds} two i64, then its name in UTF-8
+ * CLOSE      atMs i64, groups i32, periods closed before it i32, ceilingBytes i64, then its name in UTF-8
  * ADOPT      their open period i32, how many periods they know i32, then encoded {@link Records}, as a forgotten close left them
  * SETTLE     a {@link Settlement}: carried u8, acceptsReplays u8, receipts i64, a count i32 of forks, each two i64, a count
  *            i32 of names shown, then all names in UTF-8 with a space between them
  * ROLL_BACK  periods closed before it i32
- * AMEND      the leader's time i64, then an encoded {@link Amendment}
  * </pre>
  *
  * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
@@ -41,8 +38,6 @@ public final class LedgerEntry {
     static final byte ADOPT = 5;
     static final byte SETTLE = 6;
     static final byte ROLL_BACK = 7;
-    private static final byte SIGNED = 9;
-    private static final byte AMEND = 10;
 
     private static final int MARK = Integer.MIN_VALUE;
     private static final int TOTALS = 0x80;
@@ -54,7 +49,6 @@ public final class LedgerEntry {
     private final ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + MAX_CLAIMS * (RUN_BYTES + CLAIM_BYTES))
             .put(VERSION)
             .put(CLAIMS);
-    private final LongBuffer signers = LongBuffer.allocate(MAX_CLAIMS);
     private long runBox;
     private long runTerm;
     private int runDepth;
@@ -69,12 +63,11 @@ public final class LedgerEntry {
      */
     public static byte[] closing(Periods.Closed period, int after) {
         byte[] name = period.name().getBytes(StandardCharsets.UTF_8);
-        return begin(CLOSE, 3 * Long.BYTES + 2 * Integer.BYTES + name.length)
+        return begin(CLOSE, 2 * Long.BYTES + 2 * Integer.BYTES + name.length)
                 .putLong(period.atMs())
                 .putInt(period.groups())
                 .putInt(after)
-                .putLong(period.bounds().ceilingBytes())
-                .putLong(period.bounds().householdBytes())
+                .putLong(period.ceilingBytes())
                 .put(name)
                 .array();
     }
@@ -117,14 +110,6 @@ public final class LedgerEntry {
         return begin(ROLL_BACK, Integer.BYTES).putInt(after).array();
     }
 
-    public static byte[] amending(Amendment entry, long nowMs) {
-        byte[] encoded = entry.encode();
-        return begin(AMEND, Long.BYTES + encoded.length)
-                .putLong(nowMs)
-                .put(encoded)
-                .array();
-    }
-
     private static ByteBuffer begin(byte kind, int bodyBytes) {
         return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put(VERSION).put(kind);
     }
@@ -148,11 +133,6 @@ public final class LedgerEntry {
                 .putInt(isCopy ? bytes | MARK : bytes);
     }
 
-    /** Call it after each claim of an entry, or after none. */
-    void signedBy(long signer) {
-        signers.put(signer);
-    }
-
     void recall(long box) {
         out.putLong(box).putLong(0).put((byte) 0);
         runCount = 0;
@@ -160,19 +140,10 @@ public final class LedgerEntry {
 
     /** Returns the claims so far as an entry, and starts the next. */
     byte[] take() {
-        byte[] entry = signers.position() == 0 ? Arrays.copyOf(out.array(), out.position()) : signed();
-        signers.clear();
+        byte[] entry = Arrays.copyOf(out.array(), out.position());
         out.position(HEADER_BYTES);
         runCount = 0;
         return entry;
-    }
-
-    private byte[] signed() {
-        int count = signers.position();
-        ByteBuffer entry = ByteBuffer.allocate(Integer.BYTES + count * Long.BYTES + out.position());
-        entry.put(VERSION).put(SIGNED).putInt(count).asLongBuffer().put(signers.flip());
-        entry.put(entry.position() + count * Long.BYTES, out, HEADER_BYTES, out.position() - HEADER_BYTES);
-        return entry.array();
     }
 
     /** An entry taken apart into columns, which are reused for the next. */
@@ -188,16 +159,6 @@ public final class LedgerEntry {
         private final int[] bytes = new int[MAX_CLAIMS];
         private final boolean[] areTotals = new boolean[MAX_CLAIMS];
         final long[] recalled = new long[MAX_CLAIMS];
-        final long[] signers = new long[MAX_CLAIMS];
-
-        /** Those of the claims that are {@link Signatory#counted}, in order. */
-        final long[] holders = new long[MAX_CLAIMS];
-
-        int counted;
-
-        /** As many as there are claims, or none. */
-        int signed;
-
         int recalls;
         int runs;
         int claims;
@@ -239,14 +200,7 @@ public final class LedgerEntry {
                 throw new IllegalStateException("the ledger's log holds an entry of version " + version + ", kind "
                         + kind + "; upgrade this replica");
             }
-            order = kind == CLAIMS || kind == SIGNED ? null : readOrder(kind, in);
-            counted = 0;
-            signed = kind == SIGNED ? in.getInt() : 0;
-            for (int claim = 0; claim < signed; claim++) {
-                signers[claim] = in.getLong();
-                holders[counted] = Signatory.holder(signers[claim]);
-                counted += Signatory.isCounted(signers[claim]) ? 1 : 0;
-            }
+            order = kind == CLAIMS ? null : readOrder(kind, in);
             claims = 0;
             recalls = 0;
             runs = 0;
@@ -281,10 +235,6 @@ public final class LedgerEntry {
                 }
                 case SETTLE -> new Order.Settle(readSettlement(in));
                 case ROLL_BACK -> new Order.RollBack(in.getInt());
-                case AMEND -> {
-                    long nowMs = in.getLong();
-                    yield new Order.Amend(Amendment.decode(in), nowMs);
-                }
                 default -> throw new IllegalArgumentException("an entry of kind " + kind + " is no order");
             };
         }
@@ -293,9 +243,10 @@ public final class LedgerEntry {
             long atMs = in.getLong();
             int groups = in.getInt();
             int after = in.getInt();
-            PayBounds bounds = new PayBounds(in.getLong(), in.getLong());
+            long ceilingBytes = in.getLong();
             return new Order.Close(
-                    new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups, bounds), after);
+                    new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups, ceilingBytes),
+                    after);
         }
 
         private static Settlement readSettlement(ByteBuffer in) {

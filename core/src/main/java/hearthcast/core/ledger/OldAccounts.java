@@ -33,12 +33,7 @@ public final class OldAccounts extends Accounts {
 
     /** Records as version 3 encoded them. */
     public static Records decodeWithoutGaps(ByteBuffer encoded) {
-        return Records.decode(encoded, Records.Ending.OLDER_MARKS);
-    }
-
-    /** Records as version 4 encoded them. */
-    public static Records decodeWithoutDealings(ByteBuffer encoded) {
-        return Records.decode(encoded, Records.Ending.ENDED_STARTS);
+        return Records.decode(encoded, false);
     }
 
     @Override
@@ -72,7 +67,7 @@ public final class OldAccounts extends Accounts {
             }
             case LedgerEntry.ADOPT -> {
                 int openPeriod = in.getInt();
-                return super.apply(ByteBuffer.wrap(LedgerEntry.adopting(decodeWithoutDealings(in), openPeriod, 0)));
+                return super.apply(ByteBuffer.wrap(LedgerEntry.adopting(Records.decode(in), openPeriod, 0)));
             }
             case LedgerEntry.ROLL_BACK -> {
                 return super.apply(ByteBuffer.wrap(LedgerEntry.rollingBack(periods.open())));

@@ -8,7 +8,5 @@ sealed interface Order {
 
     record Settle(Settlement told) implements Order {}
 
-    record Amend(Amendment entry, long nowMs) implements Order {}
-
     record RollBack(int after) implements Order {}
 }

@@ -5,10 +5,10 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.Witness;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Grant;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.RecalledDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
 import hearthcast.protocol.message.SettledDecoder;
@@ -17,7 +17,6 @@ import hearthcast.protocol.wire.Inbound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * A box's side of the ledger: stores receipts, submits them one batch at a time, and resends until answered. Belongs to
@@ -62,7 +61,7 @@ public final class Outbox {
     private final ReceiptStore store;
     private final Witness witness;
     private final UnansweredReceipts backlog = new UnansweredReceipts();
-    private final OpenGrants runs = new OpenGrants();
+    private final OpenRuns runs = new OpenRuns();
     private final Consumer<Receipt> listener = this::onStored;
     private final TermIds terms;
     private final Errand submission;
@@ -121,7 +120,7 @@ public final class Outbox {
 
     /** Whether the other's receipts have to wait for the end of the one, as for any of an earlier term. */
     public static boolean holdsBack(Grant one, Grant other) {
-        return OpenGrants.holdsBack(one, other);
+        return OpenRuns.holdsBack(one, other);
     }
 
     /** Says that a run will have no more leases, and that its last has ended. */
@@ -144,24 +143,16 @@ public final class Outbox {
      * sent, or if the holder's total does not add up.
      */
     public void add(Receipt alone, Receipt total) {
-        add(alone, total, _ -> true);
-    }
-
-    /** The same, but it takes neither unless that one {@code isFit}. */
-    public void add(Receipt alone, Receipt total, Predicate<Receipt> isFit) {
         if (backlog.covers(alone) || !runs.admit(alone, env.nowUs())) {
             return;
         }
         Receipt earlier = backlog.lastOfRun(alone);
-        boolean mayTotal = isFit.test(total)
-                && store.isWatchedBy(listener)
+        boolean mayTotal = store.isWatchedBy(listener)
                 && !runs.hasSentAny(alone)
                 && (earlier == null || earlier.isTotal())
                 && total.bytes() >= (long) alone.bytes() + (earlier == null ? 0 : earlier.bytes())
-                && total.bytes() <= GrantNumbers.totalBytes(total.mint(), total.number());
-        if (mayTotal || isFit.test(alone)) {
-            add(mayTotal ? total : alone);
-        }
+                && total.bytes() <= Run.totalBytes(total.mint(), total.number());
+        add(mayTotal ? total : alone);
         if (mayTotal && earlier != null && backlog.covers(total)) {
             discard(earlier);
         }

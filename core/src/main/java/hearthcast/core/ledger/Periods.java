@@ -22,11 +22,13 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
      * A period that has ended.
      *
      * @param groups how many ledger groups it spans, from the first; 0 if that was not recorded
+     * @param ceilingBytes the most that it pays one box. The rest of the box's credit is held.
      */
-    public record Closed(String name, long atMs, int groups, PayBounds bounds) {
+    public record Closed(String name, long atMs, int groups, long ceilingBytes) {
+        public static final long NO_CEILING = Long.MAX_VALUE;
 
         public Closed(String name, long atMs, int groups) {
-            this(name, atMs, groups, PayBounds.NONE);
+            this(name, atMs, groups, NO_CEILING);
         }
     }
 

@@ -8,10 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
- * Some accounts side by side: {@link Account#WORDS} longs for each, and beside them its {@link Dealings}, its {@link Credited older marks}, its
+ * Some accounts side by side: {@link Account#WORDS} longs for each, and beside them its {@link Credited older marks}, its
  * {@link SkippedLeases} and its ended {@link BlindStarts}. The arrays of the last two are replaced, never changed, so copies share them.
  */
 public final class Records {
@@ -20,22 +19,13 @@ public final class Records {
     static final long[] NO_WORDS = {};
     private static final int WORD_BYTES = Account.WORDS * Long.BYTES;
 
-    /** Where an encoded record ends. The first two are earlier releases'. */
-    enum Ending {
-        OLDER_MARKS,
-        ENDED_STARTS,
-        DEALINGS
-    }
-
     public final long[] words;
-    final long[] dealings;
     final byte[][] olderMarks;
     final long[][] gaps;
     final long[][] endedStarts;
 
     public Records(int size) {
         words = new long[size * Account.WORDS];
-        dealings = new long[size * Dealings.WORDS];
         olderMarks = new byte[size][];
         gaps = new long[size][];
         endedStarts = new long[size][];
@@ -50,16 +40,14 @@ public final class Records {
 
     /** All that its accounts were ever credited. */
     public long receipts() {
-        return accounts().mapToLong(account -> account.total().receipts()).sum();
-    }
-
-    public Stream<Account> accounts() {
         return IntStream.range(0, size())
                 .mapToObj(record -> new Account(this, record))
-                .filter(Account::isAccount);
+                .filter(Account::isAccount)
+                .mapToLong(account -> account.total().receipts())
+                .sum();
     }
 
-    /** Each record's words, then its older marks, gaps, ended starts and dealings less their last zeros, each after their count; little-endian. */
+    /** Each record's words, then its older marks, gaps and ended starts, each after their count; little-endian. */
     public byte[] encode() {
         int length = IntStream.range(0, size()).map(this::encodedBytes).sum();
         ByteBuffer out = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
@@ -70,18 +58,13 @@ public final class Records {
             out.putChar((char) olderMarks[record].length).put(olderMarks[record]);
             put(gaps[record], out);
             put(endedStarts[record], out);
-            int used = usedDealings(record);
-            out.putChar((char) used);
-            for (int word = 0; word < used; word++) {
-                out.putLong(dealings[record * Dealings.WORDS + word]);
-            }
         }
         return out.array();
     }
 
     /** Throws {@link BufferUnderflowException} unless all that remains is whole records. */
     public static Records decode(ByteBuffer encoded) {
-        return decode(encoded, Ending.DEALINGS);
+        return decode(encoded, true);
     }
 
     /** In order, as pieces that each encode to at most so many bytes, or hold one record. */
@@ -108,7 +91,6 @@ public final class Records {
 
     void copy(int record, Records to, int toRecord) {
         System.arraycopy(words, record * Account.WORDS, to.words, toRecord * Account.WORDS, Account.WORDS);
-        System.arraycopy(dealings, record * Dealings.WORDS, to.dealings, toRecord * Dealings.WORDS, Dealings.WORDS);
         copyBeside(record, to, toRecord);
     }
 
@@ -128,21 +110,13 @@ public final class Records {
 
     private int encodedBytes(int record) {
         return WORD_BYTES
-                + 4 * Character.BYTES
+                + 3 * Character.BYTES
                 + olderMarks[record].length
-                + (gaps[record].length + endedStarts[record].length + usedDealings(record)) * Long.BYTES;
+                + (gaps[record].length + endedStarts[record].length) * Long.BYTES;
     }
 
-    private int usedDealings(int record) {
-        int used = Dealings.WORDS;
-        while (used > 0 && dealings[record * Dealings.WORDS + used - 1] == 0) {
-            used--;
-        }
-        return used == 1 ? 0 : used; // A period's number alone says nothing.
-    }
-
-    static Records decode(ByteBuffer encoded, Ending ending) {
-        boolean hasGaps = ending != Ending.OLDER_MARKS;
+    /** @param hasGaps false for the records of earlier releases, which end with their older marks */
+    static Records decode(ByteBuffer encoded, boolean hasGaps) {
         ByteBuffer in = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
         int leastBytes = WORD_BYTES + (hasGaps ? 3 : 1) * Character.BYTES;
         Records records = new Records(Math.ceilDiv(in.remaining(), leastBytes));
@@ -156,13 +130,6 @@ public final class Records {
             if (hasGaps) {
                 records.gaps[record] = get(in);
                 records.endedStarts[record] = get(in);
-            }
-            int used = ending == Ending.DEALINGS ? in.getChar() : 0;
-            if (used > Dealings.WORDS) {
-                throw new BufferUnderflowException();
-            }
-            for (int word = 0; word < used; word++) {
-                records.dealings[record * Dealings.WORDS + word] = in.getLong();
             }
         }
         return record == records.size() ? records : records.range(0, record);

@@ -1,6 +1,6 @@
 package hearthcast.core.ledger;
 
-import hearthcast.protocol.auth.GrantNumbers;
+import hearthcast.protocol.auth.Run;
 import java.util.Arrays;
 
 /**
@@ -25,10 +25,10 @@ final class SkippedLeases {
     /** Adds the numbers up to but not including {@code to}, and drops the grants that are no longer remembered. */
     void add(int from, int to, int oldestGrant) {
         long[] before = gaps[record];
-        long[] after = new long[before.length + GrantNumbers.MAX_LEASES / Integer.SIZE];
+        long[] after = new long[before.length + Run.MAX_LEASES / Integer.SIZE];
         int size = 0;
         for (long word : before) {
-            if ((word & PREVIOUS) != owner || word >= key(GrantNumbers.number(Math.max(0, oldestGrant), 0))) {
+            if ((word & PREVIOUS) != owner || word >= key(Run.number(Math.max(0, oldestGrant), 0))) {
                 after[size++] = word;
             }
         }

@@ -1,7 +1,7 @@
 package hearthcast.core.ledger;
 
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The ledger remembers only a box's newest leases (see {@link Credited}). That is enough, however long the backlog,
  * because batches go in lease order, one at a time, and each fits that memory whole: a batch whose answer was lost is
- * still remembered when it comes again, and nothing unsent is older than what was sent. {@link OpenGrants} does the same for
+ * still remembered when it comes again, and nothing unsent is older than what was sent. {@link OpenRuns} does the same for
  * receipts that are still to come.
  */
 final class UnansweredReceipts {
@@ -96,7 +96,7 @@ final class UnansweredReceipts {
      * The first receipts that may go, as many as the ledger can remember together. Empty unless they fill a datagram or one
      * has waited for {@code holdUs}.
      */
-    List<Receipt> cut(long nowUs, long holdUs, OpenGrants runs) {
+    List<Receipt> cut(long nowUs, long holdUs, OpenRuns runs) {
         List<Held> free = ripe(nowUs, runs);
         free.removeIf(entry -> runs.holdBack(entry.receipt()));
         // Totals become free at their own times, and would each make a batch.
@@ -132,7 +132,7 @@ final class UnansweredReceipts {
     }
 
     /** Those that are ripe, and those that have to go before one that is. */
-    private List<Held> ripe(long nowUs, OpenGrants runs) {
+    private List<Held> ripe(long nowUs, OpenRuns runs) {
         boolean isBusy = held.stream().anyMatch(entry -> nowUs - entry.sinceUs() < GROWN_US);
         List<Held> ripe = new ArrayList<>();
         for (Held entry : held.reversed()) {
@@ -158,8 +158,7 @@ final class UnansweredReceipts {
 
     private static boolean isInReach(Receipt first, Receipt receipt) {
         return receipt.isOfRun()
-                ? GrantNumbers.grant(receipt.number()) - GrantNumbers.grant(first.number())
-                        < Depth.grants(Depth.most(first.term()))
+                ? Run.grant(receipt.number()) - Run.grant(first.number()) < Depth.grants(Depth.most(first.term()))
                 : (long) receipt.number() - first.number() < Credited.NUMBERS;
     }
 }

@@ -11,7 +11,6 @@ import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.Outcome;
-import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.ReportEncoder;
 import hearthcast.protocol.message.ReviewEncoder;
 import hearthcast.protocol.message.StaleDecoder;
@@ -65,11 +64,6 @@ public final class Asker {
     private long nextNumber;
     private long congestedUntilUs;
 
-    /** What the region's latest answer called down. Boxes return to a shard within seconds, so an earlier word must not outlast it. */
-    private List<Long> saidDown = List.of();
-
-    private long saidDownUntilUs;
-
     public Asker(HomeLink link, Reach reach) {
         this.link = link;
         this.reach = reach;
@@ -80,7 +74,7 @@ public final class Asker {
     public AskEncoder begin(long segment) {
         AskEncoder ask = link.begin(new AskEncoder()).number(nextNumber).segment(segment);
         ask.chunks(0).count((short) 0).connected((short) 0).neededUs(0).lineBytesPerS(0);
-        ask.outsiders(Outsiders.SPARES).flags().clear();
+        ask.flags().clear();
         reach.write(ask.candidates());
         return ask;
     }
@@ -128,8 +122,7 @@ public final class Asker {
     }
 
     public boolean isSuspect(long shard) {
-        return (!saidDown.isEmpty() && link.nowUs() < saidDownUntilUs && saidDown.contains(shard))
-                || (!suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs());
+        return !suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs();
     }
 
     /** The newest segment of a live rendition that was played or that any answer has mentioned, or -1. */
@@ -200,7 +193,7 @@ public final class Asker {
      */
     private void openRouters(AnswerDecoder answer) {
         for (AnswerDecoder.GrantsDecoder grant : answer.grants()) {
-            if ((grant.open() & Fields.NEEDS_NO_PUNCH) == 0) {
+            if (grant.open() == 0) {
                 link.openTo(Fields.address(grant.address()), Fields.address(grant.alternate()));
             }
         }
@@ -220,23 +213,14 @@ public final class Asker {
         open.remove(ask);
         (isAbroad(ask.shard) ? abroad : atHome).sample(now - ask.sentUs);
         congestedUntilUs = answer.flags().congested() ? now + SUSPECT_US : congestedUntilUs;
-        if (!isAbroad(ask.shard)) {
-            saidDown = answer.down() == 0 ? List.of() : shardsAt(answer.down(), ask.shard);
-            saidDownUntilUs = now + 4 * SUSPECT_US;
+        List<Long> shards = link.ownRegion().shards();
+        for (long down = isAbroad(ask.shard) ? 0 : answer.down(); down != 0; down &= down - 1) {
+            remember(
+                    suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 4 * SUSPECT_US);
         }
         suspectUntilUs.remove(ask.shard);
         onPublished(ask.rendition, answer.liveEdge());
         ask.listener.onAnswer(ask.shard, answer);
-    }
-
-    private List<Long> shardsAt(long places, long except) {
-        List<Long> shards = link.ownRegion().shards();
-        List<Long> found = new ArrayList<>(Long.bitCount(places));
-        for (long left = places; left != 0; left &= left - 1) {
-            found.add(shards.get(Long.numberOfTrailingZeros(left) % shards.size()));
-        }
-        found.removeIf(shard -> shard == except);
-        return found;
     }
 
     private static void write(Review review, ReviewEncoder into) {

@@ -7,9 +7,6 @@ public final class Edge {
     /** A segment reaches most relays this soon after it is published. */
     static final long SPREADING_US = 3_000_000;
 
-    /** Players start so many segments before the newest. */
-    private static final int USUALLY_BEHIND = 3;
-
     private final long periodUs;
     private int sequence = -1;
     private long publishedUs;
@@ -26,11 +23,6 @@ public final class Edge {
     /** When the segment was or should be published. Without an edge, long ago. */
     public long publishedUs(int other) {
         return sequence < 0 ? Times.LONG_AGO : publishedUs + (other - sequence) * periodUs;
-    }
-
-    /** Whether any relay that has caught up should have it. */
-    boolean isAtRelays(int other, long nowUs) {
-        return other <= sequence && other >= sequence - USUALLY_BEHIND && nowUs - publishedUs(other) >= SPREADING_US;
     }
 
     /** A server says so. */

@@ -10,17 +10,14 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.wire.Sizes;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A home's passes for origins, and how welcome it has lately been there. It uses the latest. When that origin fails, it turns
- * at once to another for which it still has one, and asks for passes that avoid the first. A viewer does much the same when its
- * origin is full, since a share of the cap may fit only a home or two.
+ * at once to another for which it still has one, and asks for passes that avoid the first.
  */
 public final class Origins {
     /** After a refusal that mattered, the origin is not counted on for this long. */
@@ -40,15 +37,6 @@ public final class Origins {
     /** One that shards have not heard from for longer is not just restarting. */
     private static final long RESTART_US = 8_000_000;
 
-    /** One that had no room is taken to be full for this long. That is about a request's time. */
-    private static final long FULL_US = 4_000_000;
-
-    /** A viewer looks for room at no more origins than this, since each costs it an ask and the origin a connection. */
-    private static final int CHOICES = 4;
-
-    /** Once a shard has had no other origin with room to name, it is not asked for one for about this long. */
-    private static final long IN_VAIN_US = 30_000_000;
-
     /** @param place the origin's, in the directory */
     record Access(Pass pass, Key key, int place, long address, long endUs) {}
 
@@ -59,9 +47,6 @@ public final class Origins {
 
     /** Since when each has answered nothing, by its place. */
     private final Map<Integer, Long> silentSinceUs = new TreeMap<>();
-
-    /** When each last had no room for this home. */
-    private final Map<Integer, Long> fullUs = new TreeMap<>();
 
     private final Map<Integer, Access> passes = new TreeMap<>();
     private @Nullable Access access;
@@ -74,8 +59,6 @@ public final class Origins {
     /** Since when the shard that gave the latest pass has heard from no origin. */
     private long unheardSinceUs = Times.NEVER;
 
-    private boolean seeksRoom;
-    private long seeksFromUs = Times.LONG_AGO;
     private long restsUntilUs;
     private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
@@ -123,9 +106,6 @@ public final class Origins {
         if (link.nowUs() - lackedUs < AVOIDED_US) {
             sources.addFirst((long) ~lackingPlace);
         }
-        if (seeksRoom) {
-            usable().forEach(held -> sources.addFirst((long) ~held.place));
-        }
         sources.subList(Math.min(sources.size(), Sizes.MAX_AVOIDED), sources.size())
                 .clear();
     }
@@ -140,15 +120,8 @@ public final class Origins {
             Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
             Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
             long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
-            if (seeksRoom && field.spareBytesPerS() > 0 && usable().noneMatch(held -> held.place == place)) {
-                seeksFromUs = link.nowUs();
-            }
-            seeksRoom = false;
             access = new Access(pass, key, place, origins.get(place), endUs);
             passes.put(place, access);
-            if (isFull(access)) {
-                turnToRoom();
-            }
             spareBytesPerS = field.spareBytesPerS();
             unheardSinceUs = spareBytesPerS < 0 ? link.nowUs() + (long) (1e6 * spareBytesPerS) : Times.NEVER;
         }
@@ -162,24 +135,6 @@ public final class Origins {
     void onRefused(long mostUs) {
         long restUs = Backoff.doubled(FIRST_REST_US, refusals++, mostUs);
         restsUntilUs = link.nowUs() + Backoff.spread(restUs, link.env().random());
-    }
-
-    /** It has turned a viewer away, or is too slow. Returns whether a pass for one more origin should be asked for. */
-    boolean onFull(Access used) {
-        if (!hasChoice()) {
-            return false;
-        }
-        fullUs.put(used.place, link.nowUs());
-        if (isAt(used)) {
-            turnToRoom();
-        }
-        int choices = Math.min(CHOICES, link.directory().topology().origins().size());
-        boolean seeks = link.nowUs() >= seeksFromUs && usable().count() < choices && usable().allMatch(this::isFull);
-        if (seeks) {
-            seeksRoom = true;
-            seeksFromUs = link.nowUs() + Backoff.spread(IN_VAIN_US, link.env().random());
-        }
-        return seeks;
     }
 
     /** The origin has failed a fetch that mattered, or everyone is about to turn to it. */
@@ -252,25 +207,6 @@ public final class Origins {
         boolean isNews = missing != segment;
         missing = segment;
         return isNews;
-    }
-
-    private Stream<Access> usable() {
-        return passes.values().stream()
-                .filter(held -> link.nowUs() < held.endUs
-                        && !hasFailed(held.place)
-                        && !(held.place == lackingPlace && link.nowUs() - lackedUs < AVOIDED_US));
-    }
-
-    private boolean isFull(Access held) {
-        return link.nowUs() - fullUs(held) < FULL_US;
-    }
-
-    private long fullUs(Access held) {
-        return fullUs.getOrDefault(held.place, Times.LONG_AGO);
-    }
-
-    private void turnToRoom() {
-        usable().min(Comparator.comparingLong(this::fullUs)).ifPresent(held -> access = held);
     }
 
     private boolean hasFailed(int place) {

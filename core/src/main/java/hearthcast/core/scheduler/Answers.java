@@ -2,20 +2,18 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.Holdings;
-import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Grant;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Pass;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.NoticeEncoder;
-import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.WithdrawEncoder;
 import hearthcast.protocol.transfer.Chunks;
@@ -50,7 +48,6 @@ final class Answers implements Holdings.Issuer {
     private Keyring keyring;
     private boolean lending = true;
     private long segment;
-    private final int[] vouched = new int[Sizes.MAX_GRANTS];
     private int granted;
 
     Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters, long salt, LongSupplier shardsAway) {
@@ -71,10 +68,8 @@ final class Answers implements Holdings.Issuer {
      */
     void grant(Question ask, Shortlist list, Reel reel, int rung, long account, int most) {
         segment = reel.name(rung, reel.first());
-        // A home that asks for a channel's edge names the last number of all.
-        long left = reel.isLive() ? GrantNumbers.MAX_LEASES : Math.max(1L, reel.end() - ask.sequence());
-        int leases = (int) Math.min(GrantNumbers.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
-        int appraisal = 0;
+        long left = Math.max(1L, reel.end() - ask.sequence());
+        int leases = (int) Math.min(Run.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
         for (granted = 0; granted < list.size(); granted++) {
             Member box = list.box(granted);
             int number = box.nextGrant++;
@@ -85,26 +80,14 @@ final class Answers implements Holdings.Issuer {
                     ? Worth.NOTHING
                     : worth(reel, rung, list.stripe(granted));
             mac.useMasterKey(link.keyring(), ask.epoch);
-            if (granted == 0 || list.stripe(granted) != list.stripe(granted - 1)) {
-                appraisal = Appraiser.appraise(ask, reel, rung, list.stripe(granted), roster);
-            }
-            long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy, appraisal);
+            long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy);
             long startByUs = ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US;
             Grant grant = new Grant(
-                    box.id,
-                    box.term,
-                    number,
-                    ask.home,
-                    ask.epoch,
-                    segment,
-                    startByUs,
-                    Sizes.GRANT_LIFE_US + ask.ispTag,
-                    mint);
+                    box.id, box.term, number, ask.home, ask.epoch, segment, startByUs, Sizes.GRANT_LIFE_US, mint);
             // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's
             // MAC.
             boolean keyed = mac.useHomeKey(link.keyring(), box.epoch, box.id);
             grants[granted] = grant;
-            vouched[granted] = reel.isLive() ? vouch(box, ask, reel, rung) : 0;
             keys[granted] = keyed ? mac.grantKey(grant) : Key.ZERO;
             counters.increment(ShardCounter.LEASES);
             counters.increment(ShardCounter.introductions(box.candidates.router));
@@ -122,7 +105,7 @@ final class Answers implements Holdings.Issuer {
         link.begin(answer)
                 .number(ask.number)
                 .segment(segment)
-                .lifeUs(Sizes.GRANT_LIFE_US + ask.ispTag)
+                .lifeUs(Sizes.GRANT_LIFE_US)
                 .flags()
                 .clear();
         return answer;
@@ -137,16 +120,9 @@ final class Answers implements Holdings.Issuer {
             Member box = list.box(at);
             Key wrapped = holder.wrap(keys[at], grant.term(), grant.number(), grant.mint());
             fields.next().box(box.id).term(grant.term()).number(grant.number()).startByUs(grant.startByUs());
-            boolean isScarce =
-                    list.shelved(at) >= Sizes.SHELVED_SLIVER && !Punching.filtersPorts(box.candidates.router);
             fields.mint(grant.mint()).key0(wrapped.k0()).key1(wrapped.k1());
             fields.kilobytesPerS((int) Math.min(Character.MAX_VALUE - 1, EXPECTED_SHARE * box.bytesPerS / 1e3));
-            boolean isOutsider = ask.outsiders != Outsiders.EQUALS && !box.candidates.sharesIspWith(ask.candidates);
-            fields.shelved((short) list.shelved(at));
-            fields.open((short) ((needsPunch(box, ask) ? 0 : Fields.NEEDS_NO_PUNCH)
-                    | (isOutsider ? Fields.OUTSIDER : 0)
-                    | (isScarce ? Fields.SCARCE : 0)
-                    | vouched[at] << Fields.VOUCHED_SHIFT));
+            fields.shelved((short) list.shelved(at)).open((short) (needsPunch(box, ask) ? 0 : 1));
             box.candidates.introduce(ask.candidates, fields.address(), fields.alternate());
         }
         granted = 0;
@@ -188,23 +164,6 @@ final class Answers implements Holdings.Issuer {
             link.begin(withdrawal).holder(home(account)).startByUs(startByUs);
             link.send(box.candidates.address, box.id, box.epoch, withdrawal);
         }
-    }
-
-    /** A joiner's player names its first rung before relays have said what they have. Homes of 0.4.0 would misread this. */
-    private static int vouch(Member box, Question ask, Reel reel, int rung) {
-        if (ask.forCopy || ask.outsiders == Outsiders.EQUALS || reel.isOfParts()) {
-            return 0;
-        }
-        for (Carried relay : box.copies) {
-            if (relay.crowd.reel.isSame(reel)
-                    && relay.stripe != -1
-                    && relay.rung >= rung
-                    && relay.hasCaughtUp(ask.nowUs)
-                    && relay.crowd.tree(relay.stripe).isSound()) {
-                return 1 + Chunks.first(relay.stripe) * Reel.STRIPES / Chunks.COUNT;
-            }
-        }
-        return 0;
     }
 
     private static long home(long account) {

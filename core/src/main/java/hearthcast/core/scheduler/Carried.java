@@ -5,11 +5,6 @@ import java.util.List;
 
 /** A run that a box has copied, or a stripe that it relays, as it was ordered or as the box last said. */
 final class Carried {
-    static final int UNPLACED = -1;
-
-    /** A new relay has found its parents and fetched the segments that joiners start at within this time. */
-    private static final long CATCHING_UP_US = 6_000_000;
-
     final Member box;
 
     /** The box's, so that a draw need not read its record. */
@@ -25,9 +20,6 @@ final class Carried {
     boolean root;
     boolean gone;
     long confirmedUs;
-
-    /** Of a hand of a run: for how many more children it has a place. */
-    int places = UNPLACED;
 
     /** The rest is a relay's. Its level is 0 for a root. */
     final int level;
@@ -56,10 +48,6 @@ final class Carried {
 
     boolean serves(Roster roster, long nowUs) {
         return !gone && !retired && roster.isUsable(box, nowUs);
-    }
-
-    boolean hasCaughtUp(long nowUs) {
-        return nowUs - sinceUs >= Math.max(CATCHING_UP_US, crowd.reel.periodUs());
     }
 
     /** What it takes in. */

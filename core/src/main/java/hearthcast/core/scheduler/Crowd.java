@@ -1,16 +1,12 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.catalog.Hand;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.core.catalog.Sliver;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Sizes;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +17,6 @@ final class Crowd {
 
     /** Copies take a moment to be of use, so those who join in so long at the present rate are counted too. */
     private static final double FORESIGHT_S = 6;
-
-    /** A relay takes 6 s to catch up, and a joiner takes 8 s of video at once to fill its buffer. See journal/joiners.md. */
-    private static final double LIVE_FORESIGHT_S = 14;
 
     private static final double JOINING_US = 2_000_000;
 
@@ -43,7 +36,7 @@ final class Crowd {
 
     private static final double FULL_RELAY_USE = 0.4;
 
-    /** The boxes that carry one stripe or hand, and what the usable ones add up to. */
+    /** The boxes that carry one stripe, and what the usable ones add up to. */
     static final class Carriers {
         final List<Carried> all = new ArrayList<>(0);
 
@@ -57,29 +50,14 @@ final class Crowd {
         int upperRoots;
         double bytesPerS;
         double upperBytesPerS;
-
-        /** Of a hand: the copies that may ask an origin, and those with a place for a child, the oldest first. */
-        final List<Carried> leaders = new ArrayList<>(0);
-
-        final Deque<Carried> vacant = new ArrayDeque<>(0);
-
-        double bytesPerS(int rung) {
-            return rung > 0 ? upperBytesPerS : bytesPerS;
-        }
     }
 
     final Reel reel;
-
-    /** The walled ISP that it belongs to, or null for the crowd that all others share. */
-    final @Nullable Isp wall;
 
     /** Of a channel: the relays that fetch from the origin. Some may have gone. */
     final List<Carried> roots;
 
     final List<Tree> trees;
-
-    /** Whether a box has ever copied a sliver of the run. */
-    boolean hasSlivers;
 
     /** How far behind a channel's edge its viewers start. */
     int behind;
@@ -89,15 +67,12 @@ final class Crowd {
 
     boolean isSpread;
 
-    /** Of a run: what its shelves can send of the rung that was last asked for. */
-    double shelvedBytesPerS;
-
     /** A channel's newest segment, or -1, and how many of the roots have yet to be told of it. */
     long news = -1;
 
     int untold;
 
-    private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1 + Sliver.KINDS];
+    private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1];
     private final int[] joined = new int[PARTS];
     private final long partUs;
     private long part;
@@ -105,8 +80,7 @@ final class Crowd {
     private long joinedUs;
     private long countedUs = Times.LONG_AGO;
 
-    Crowd(Reel reel, @Nullable Isp wall, long nowUs) {
-        this.wall = wall;
+    Crowd(Reel reel, long nowUs) {
         this.reel = reel;
 
         trees = reel.isLive() ? new ArrayList<>() : List.of();
@@ -134,16 +108,7 @@ final class Crowd {
 
     /** Those that are here, and those that are about to be. */
     double viewers(long nowUs) {
-        return viewers(FORESIGHT_S, nowUs);
-    }
-
-    /** Those for whom relays have to be enlisted now. */
-    double viewersToSupply(long nowUs) {
-        return viewers(reel.isOfParts() || reel.top() == 0 ? FORESIGHT_S : LIVE_FORESIGHT_S, nowUs);
-    }
-
-    double viewers(double foresightS, long nowUs) {
-        return Math.max(standing, present(nowUs) + Math.max(0, joining(nowUs) - 2) * foresightS * 1e6 / JOINING_US);
+        return Math.max(standing, present(nowUs) + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US);
     }
 
     void expect(double viewers, boolean spread) {
@@ -154,7 +119,7 @@ final class Crowd {
     Tree tree(int stripe) {
         Carriers carriers = carriers(stripe);
         if (carriers.tree == null) {
-            carriers.tree = new Tree(reel);
+            carriers.tree = new Tree();
             trees.add(carriers.tree);
         }
         return carriers.tree;
@@ -162,22 +127,6 @@ final class Crowd {
 
     boolean isThrong(long nowUs) {
         return present(nowUs) >= THRONG;
-    }
-
-    /** Only a title's opening goes by who is about to come. Elsewhere a burst of asks is a restart, and ends at once. */
-    boolean isThrongComing(long nowUs) {
-        return (reel.first() == 0 ? viewers(nowUs) : present(nowUs)) >= THRONG;
-    }
-
-    /** Whether boxes have hands of its run. */
-    boolean isDealt() {
-        for (int at = 0; at < Hand.COUNT; at++) {
-            Carriers hand = byStripe[at];
-            if (hand != null && !hand.all.isEmpty()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     int present(long nowUs) {
@@ -189,10 +138,9 @@ final class Crowd {
         return sum;
     }
 
-    /** @param stripe one of the reel's, a sliver's, or all chunks */
+    /** @param stripe one of the reel's, or all chunks */
     Carriers carriers(int stripe) {
         int at = stripe == -1 ? Reel.STRIPES : Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT;
-        at = Sliver.ofStripe(stripe) < 0 ? at : Reel.STRIPES + 1 + Sliver.ofStripe(stripe);
         Carriers carriers = byStripe[at];
         if (carriers == null) {
             carriers = new Carriers();
@@ -230,16 +178,13 @@ final class Crowd {
         if (carriers.tree != null) {
             carriers.tree.recount(roster, nowUs);
         }
-        while (!carriers.vacant.isEmpty() && carriers.vacant.getFirst().gone) {
-            carriers.vacant.removeFirst();
-        }
         carriers.count = 0;
         carriers.upper = 0;
 
         carriers.upperRoots = 0;
         carriers.bytesPerS = 0;
         carriers.upperBytesPerS = 0;
-        int step = 1 + carriers.all.size() * (reel.isLive() ? 1 : Hand.COUNT) / MOST_COUNTED;
+        int step = 1 + carriers.all.size() / MOST_COUNTED;
         for (int at = Math.floorMod(carriers.recounts++, step); at < carriers.all.size(); at += step) {
             Carried copy = carriers.all.get(at);
             copy.gone |= copy.box.left || nowUs - copy.box.heardUs > GONE_US;

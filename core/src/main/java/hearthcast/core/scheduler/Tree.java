@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.catalog.Reel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,13 +28,6 @@ final class Tree {
     static final int LEAST_ROOTS = 2;
 
     private static final int RELAYS_PER_ROOT = 60;
-    /** Each level delays a part, and there is no time to replace roots that fail together. */
-    private static final int PART_RELAYS_PER_ROOT = 8;
-
-    /** More of its relays than this are away only in an outage. */
-    private static final double MOST_AWAY_SHARE = 0.1;
-
-    final Reel reel;
 
     private final List<List<Carried>> levels =
             Stream.<List<Carried>>generate(ArrayList::new).limit(LEVELS).toList();
@@ -44,11 +36,6 @@ final class Tree {
     private final double[] places = new double[LEVELS];
     private double rootBytesPerS;
     private int recounts;
-    private boolean isSound;
-
-    Tree(Reel reel) {
-        this.reel = reel;
-    }
 
     /** How many children it should have at most. */
     static double places(Carried relay, Roster roster) {
@@ -73,8 +60,6 @@ final class Tree {
     void recount(Roster roster, long nowUs) {
         rootBytesPerS = 0;
         recounts++;
-        int all = 0;
-        int away = 0;
         for (int level = 0; level < LEVELS; level++) {
             List<Carried> relays = levels.get(level);
             counts[level] = 0;
@@ -86,20 +71,11 @@ final class Tree {
                     relay.feedFrom(List.of());
                     Crowd.removeAt(relays, at--);
                 } else {
-                    boolean serves = relay.serves(roster, nowUs);
-                    relay.setPresent(serves);
-                    count(relay, serves ? step : 0, roster);
-                    all += step;
-                    away += serves ? 0 : step;
+                    relay.setPresent(relay.serves(roster, nowUs));
+                    count(relay, relay.serves(roster, nowUs) ? step : 0, roster);
                 }
             }
         }
-        isSound = roots() > 0 && away <= MOST_AWAY_SHARE * all;
-    }
-
-    /** Whether segments can be taken to reach its relays. */
-    boolean isSound() {
-        return isSound;
     }
 
     /** @param times how many relays this one stands for */
@@ -135,12 +111,7 @@ final class Tree {
         for (int level = 1; level < LEVELS; level++) {
             above += counts[level];
         }
-        if (above > 0
-                && counts[0]
-                        < leastRoots(mayAddRoot)
-                                + (mayAddRoot
-                                        ? above / (reel.isOfParts() ? PART_RELAYS_PER_ROOT : RELAYS_PER_ROOT)
-                                        : 0)) {
+        if (above > 0 && counts[0] < leastRoots(mayAddRoot) + (mayAddRoot ? above / RELAYS_PER_ROOT : 0)) {
             return 0;
         }
         // Places that a level does not need serve the next.

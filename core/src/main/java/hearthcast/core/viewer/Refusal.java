@@ -4,7 +4,7 @@ package hearthcast.core.viewer;
 public enum Refusal {
     /** The title or track is not in the catalogue. */
     UNKNOWN_TITLE,
-    /** A live title has not got that far, and the answer has refreshed the live edge. Or a title has yet to be released. */
+    /** A live title has not got that far. The answer has refreshed the live edge. */
     NOT_PUBLISHED,
     /** No scheduler answered. */
     NO_SCHEDULER,

@@ -12,7 +12,7 @@ class ShareLeaseTest {
     private static final long SHARE = 1_000_000;
     private static final CapTable<String> THREE = new CapTable<>(
             Collections.nCopies(3, new CapTable.Holding(SHARE, 0, Tenure.FIXED)),
-            LeaseRules.among(0b111, 3 * SHARE),
+            LeaseTerms.among(0b111, 3 * SHARE),
             1,
             false,
             Map.of(0, "a", 1, "b", 2, "c"),

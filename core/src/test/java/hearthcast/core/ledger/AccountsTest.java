@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.core.ledger.Account.Outcome;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -132,7 +132,7 @@ class AccountsTest {
                 default -> {
                     int lease = random.nextBoolean() || paid.isEmpty() ? leases++ : random.nextInt(leases);
                     if ((lease == leases - 1 || paid.contains(lease))
-                            && claim(accounts, 1, term, GrantNumbers.number(0, lease), true) == Outcome.FRESH) {
+                            && claim(accounts, 1, term, Run.number(0, lease), true) == Outcome.FRESH) {
                         open.add(lease);
                     }
                 }
@@ -190,7 +190,7 @@ class AccountsTest {
         Set<Lease> credited = new HashSet<>();
         for (int step = 0; step < 3_000; step++) {
             long start = random.nextInt(4) > 0 ? 0 : 1L << 62 | (long) random.nextInt(12) << 20;
-            int number = GrantNumbers.number(step % 300 / 4 + random.nextInt(40), random.nextInt(4) * 21);
+            int number = Run.number(step % 300 / 4 + random.nextInt(40), random.nextInt(4) * 21);
             Lease lease = new Lease(1, start + 3 + step / 300 - random.nextInt(3), number);
             if (claim(accounts, 1, lease.term(), number, random.nextInt(8) > 0) == Outcome.FRESH) {
                 assertThat(credited.add(lease)).isTrue();
@@ -208,7 +208,7 @@ class AccountsTest {
         int floor = 0;
         for (int step = 0; step < 3_000; step++) {
             int grant = Math.max(0, top + random.nextInt(-300, step % 500 == 0 ? 1_500 : 60));
-            int index = random.nextInt(GrantNumbers.MAX_LEASES);
+            int index = random.nextInt(Run.MAX_LEASES);
             int depth = random.nextInt(20) == 0 ? random.nextInt(4) : 8 + random.nextInt(24);
             if (grant > top) {
                 top = grant;
@@ -217,7 +217,7 @@ class AccountsTest {
             Outcome expected = grant < floor
                     ? Outcome.TOO_OLD
                     : index <= reached.getOrDefault(grant, -1) ? Outcome.REPEAT : Outcome.FRESH;
-            assertThat(claim(accounts, 1, 7, depth, GrantNumbers.number(grant, index), true))
+            assertThat(claim(accounts, 1, 7, depth, Run.number(grant, index), true))
                     .isEqualTo(expected);
             reached.merge(grant, index, Math::max);
             if (step % 700 == 0) {
@@ -235,7 +235,7 @@ class AccountsTest {
         int floor = 0;
         for (int step = 0; step < 3_000; step++) {
             int grant = Math.max(0, top + random.nextInt(-300, step % 500 == 0 ? 1_500 : 60));
-            int number = GrantNumbers.number(grant, random.nextInt(GrantNumbers.MAX_LEASES));
+            int number = Run.number(grant, random.nextInt(Run.MAX_LEASES));
             int depth = random.nextInt(20) == 0 ? random.nextInt(4) : 8 + random.nextInt(24);
             if (grant > top) {
                 top = grant;
@@ -257,7 +257,7 @@ class AccountsTest {
         for (int step = 0; step < 3_000; step++) {
             long start = random.nextBoolean() ? 0 : 1L << 62 | (1L + step / 500 + random.nextInt(2)) << 20;
             int grant = step % 1_000 / 20 + random.nextInt(3);
-            Lease lease = new Lease(1, start + 1 + step / 1_000, GrantNumbers.number(grant, random.nextInt(8) * 9));
+            Lease lease = new Lease(1, start + 1 + step / 1_000, Run.number(grant, random.nextInt(8) * 9));
             Outcome outcome = claim(accounts, 1, lease.term(), random.nextInt(2), lease.number(), true);
             if (start == 0 || outcome != Outcome.TOO_OLD) {
                 assertThat(outcome).isEqualTo(credited.add(lease) ? Outcome.FRESH : Outcome.REPEAT);
@@ -272,9 +272,9 @@ class AccountsTest {
     @Test
     void aMigratedGroupCreditsALeaseThatComesAfterALaterOneOfItsRun() {
         Accounts accounts = EarlierRelease.migrated(EarlierRelease.founded(), false);
-        claim(accounts, 1, 7, GrantNumbers.number(0, 1), true);
+        claim(accounts, 1, 7, Run.number(0, 1), true);
 
-        assertThat(claim(accounts, 1, 7, GrantNumbers.number(0, 0), true)).isEqualTo(Outcome.FRESH);
+        assertThat(claim(accounts, 1, 7, Run.number(0, 0), true)).isEqualTo(Outcome.FRESH);
     }
 
     @Test
@@ -282,8 +282,8 @@ class AccountsTest {
         Accounts accounts = EarlierRelease.founded();
         List<Outcome> outcomes = new ArrayList<>();
         for (long box = 1; box <= 2; box++) {
-            claim(accounts, box, 7, GrantNumbers.number(0, 1), true);
-            outcomes.add(claim(accounts, box, 7, GrantNumbers.number(0, 0), true));
+            claim(accounts, box, 7, Run.number(0, 1), true);
+            outcomes.add(claim(accounts, box, 7, Run.number(0, 0), true));
             for (long start = 100; start > 50; start--) {
                 claim(accounts, box, 1L << 62 | start << 20, 0);
             }
@@ -318,18 +318,18 @@ class AccountsTest {
     @Test
     void aRunIsCreditedUntilItsGrantLeavesTheWindow() {
         Accounts accounts = new Accounts();
-        for (int index = 0; index < GrantNumbers.MAX_LEASES; index++) {
+        for (int index = 0; index < Run.MAX_LEASES; index++) {
             for (int grant = 100 + Credited.GRANTS - 1; grant >= 100; grant--) {
-                assertThat(claim(accounts, 1, 7, GrantNumbers.number(grant, index), true))
+                assertThat(claim(accounts, 1, 7, Run.number(grant, index), true))
                         .isEqualTo(Outcome.FRESH);
-                assertThat(claim(accounts, 1, 7, GrantNumbers.number(grant, index), true))
+                assertThat(claim(accounts, 1, 7, Run.number(grant, index), true))
                         .isEqualTo(Outcome.REPEAT);
             }
         }
-        assertThat(claim(accounts, 1, 7, GrantNumbers.number(100 + Credited.GRANTS, 0), true))
+        assertThat(claim(accounts, 1, 7, Run.number(100 + Credited.GRANTS, 0), true))
                 .isEqualTo(Outcome.FRESH);
-        assertThat(claim(accounts, 1, 7, GrantNumbers.number(100, 0), true)).isEqualTo(Outcome.TOO_OLD);
-        assertThat(claim(accounts, 1, 7, GrantNumbers.number(101, 0), true)).isEqualTo(Outcome.REPEAT);
+        assertThat(claim(accounts, 1, 7, Run.number(100, 0), true)).isEqualTo(Outcome.TOO_OLD);
+        assertThat(claim(accounts, 1, 7, Run.number(101, 0), true)).isEqualTo(Outcome.REPEAT);
     }
 
     @Test

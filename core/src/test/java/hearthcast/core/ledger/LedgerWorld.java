@@ -7,11 +7,11 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.protocol.Witness;
 import hearthcast.protocol.auth.Credentials;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.transfer.Chunks;
@@ -79,7 +79,7 @@ final class LedgerWorld implements Directory, CreditLog {
         Mac mac = new Mac();
         mac.useMasterKey(KEYS, 0);
         long mint = mac.mintRun(10, term, grant, 77, Worth.of(1_000, Chunks.COUNT), leases, forCopy);
-        return proven(term, GrantNumbers.number(grant, index), mint, 1_000, Receipt.OF_RUN);
+        return proven(term, Run.number(grant, index), mint, 1_000, Receipt.OF_RUN);
     }
 
     /** What a holder that is in league with box 10 can make. */

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ledger.Account.Outcome;
 import hearthcast.core.ledger.Doubt.Carried;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -255,19 +255,13 @@ class ReconcilerTest {
     /** Of two boxes, each with an ordinary and a blind term. */
     private void earn(Accounts accounts, int lease, Set<Integer> kept) {
         entry.claim(
-                1 + lease % 2,
-                lease % 4 < 2 ? 7 : BLIND,
-                0,
-                GrantNumbers.number(0, lease),
-                100,
-                Receipt.OF_RUN,
-                lease % 3 == 0);
+                1 + lease % 2, lease % 4 < 2 ? 7 : BLIND, 0, Run.number(0, lease), 100, Receipt.OF_RUN, lease % 3 == 0);
         assertThat(Outcome.values()[apply(accounts, entry.take())[0]]).isIn(Outcome.FRESH, Outcome.REPEAT);
         kept.add(lease);
     }
 
     private Outcome claim(Accounts accounts, int lease) {
-        entry.claim(1, 7, 0, GrantNumbers.number(0, lease), 100, Receipt.OF_RUN, false);
+        entry.claim(1, 7, 0, Run.number(0, lease), 100, Receipt.OF_RUN, false);
         return Outcome.values()[apply(accounts, entry.take())[0]];
     }
 

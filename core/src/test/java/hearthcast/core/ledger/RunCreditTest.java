@@ -6,8 +6,8 @@ import static hearthcast.core.ledger.LedgerWorld.proven;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ledger.LedgerWorld.Box;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Sizes;
 import java.nio.ByteBuffer;
@@ -142,12 +142,12 @@ class RunCreditTest {
     void aRunEarnsNoMoreThanWasGrantedAndACopyCannotPassForAViewing() {
         long mint = ofRun(1, 5, 0, 4, true).mint();
         List<Receipt> forged = List.of(
-                proven(1, GrantNumbers.number(5, 4), mint, 1_000, Receipt.OF_RUN),
-                proven(1, GrantNumbers.number(5, 5), mint | 0x3f00, 1_000, Receipt.OF_RUN),
-                proven(1, GrantNumbers.number(5, 2), mint & ~0x4000, 1_000, Receipt.OF_RUN),
-                proven(1, GrantNumbers.number(5, 3), mint, 1_200, Receipt.OF_RUN),
-                proven(1, GrantNumbers.number(6, 0), mint, 1_000, Receipt.OF_RUN),
-                proven(2, GrantNumbers.number(5, 0), mint, 1_000, Receipt.OF_RUN));
+                proven(1, Run.number(5, 4), mint, 1_000, Receipt.OF_RUN),
+                proven(1, Run.number(5, 5), mint | 0x3f00, 1_000, Receipt.OF_RUN),
+                proven(1, Run.number(5, 2), mint & ~0x4000, 1_000, Receipt.OF_RUN),
+                proven(1, Run.number(5, 3), mint, 1_200, Receipt.OF_RUN),
+                proven(1, Run.number(6, 0), mint, 1_000, Receipt.OF_RUN),
+                proven(2, Run.number(5, 0), mint, 1_000, Receipt.OF_RUN));
         forged.forEach(box.outbox::add);
         List.of(ofRun(1, 5, 0, 4, true), ofRun(1, 5, 1, 4, true), ofRun(1, 7, 63, 64, false))
                 .forEach(box.outbox::add);
@@ -261,8 +261,7 @@ class RunCreditTest {
     /** A grant of 100 s whose notice may be lost, and whose holder greets in time and then calls at any times, or never. */
     private static void playPooled(LedgerWorld world, Outbox outbox, long term, int grant, List<Receipt> earned) {
         long untilUs = world.nowUs + 100 * SECOND;
-        int leases =
-                world.random.nextInt(100) == 0 ? GrantNumbers.MAX_LEASES : Math.max(0, world.random.nextInt(-4, 5));
+        int leases = world.random.nextInt(100) == 0 ? Run.MAX_LEASES : Math.max(0, world.random.nextInt(-4, 5));
         if (world.random.nextInt(4) > 0) {
             assertThat(outbox.mayLease(term, grant, untilUs)).isTrue();
         } else if (leases > 0) {
@@ -272,7 +271,7 @@ class RunCreditTest {
         }
         long[] atUs = world.random.longs(leases, 0, 100 * SECOND).sorted().toArray();
         for (int index = 0; index < leases; index++) {
-            Receipt receipt = ofRun(term, grant, index, GrantNumbers.MAX_LEASES, false);
+            Receipt receipt = ofRun(term, grant, index, Run.MAX_LEASES, false);
             earned.add(receipt);
             world.after(
                     atUs[index],

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ledger.Account.Outcome;
 import hearthcast.core.ledger.LedgerWorld.Box;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.Verdict;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -75,9 +75,9 @@ class TotalsTest {
         BitSet credited = new BitSet();
         for (int claims = 0; claims < 40; claims++) {
             int grant = random.nextInt(8);
-            int last = GrantNumbers.number(grant, random.nextInt(random.nextBoolean() ? 4 : GrantNumbers.MAX_LEASES));
+            int last = Run.number(grant, random.nextInt(random.nextBoolean() ? 4 : Run.MAX_LEASES));
             boolean isTotal = random.nextBoolean();
-            int first = isTotal ? GrantNumbers.number(grant, 0) : last;
+            int first = isTotal ? Run.number(grant, 0) : last;
             entry.claim(10, 1, random.nextInt(2), last, 100, isTotal ? Receipt.TOTAL : Receipt.OF_RUN, false);
 
             Outcome outcome = Outcome.values()[accounts.apply(ByteBuffer.wrap(entry.take()))[0]];
@@ -128,10 +128,10 @@ class TotalsTest {
     @Test
     void aHolderCannotTakeBackWhatItProvedNorATotalEarnMoreThanItsLeases() {
         prove(box.outbox, 1, 0, 2);
-        box.outbox.add(ofRun(1, 0, 3, GrantNumbers.MAX_LEASES, false), total(1, 0, 3, 1_000));
-        box.outbox.add(ofRun(1, 1, 0, GrantNumbers.MAX_LEASES, false), total(1, 1, 0, 9_000));
+        box.outbox.add(ofRun(1, 0, 3, Run.MAX_LEASES, false), total(1, 0, 3, 1_000));
+        box.outbox.add(ofRun(1, 1, 0, Run.MAX_LEASES, false), total(1, 1, 0, 9_000));
         box.outbox.add(total(1, 2, 1, 2_300));
-        Receipt ofOneLease = ofRun(1, 3, 9, GrantNumbers.MAX_LEASES, false);
+        Receipt ofOneLease = ofRun(1, 3, 9, Run.MAX_LEASES, false);
         box.outbox.add(ofOneLease.asTotal(ofOneLease.bytes(), ofOneLease.proof()));
         world.run(60 * SECOND);
 
@@ -143,7 +143,7 @@ class TotalsTest {
     private static long play(LedgerWorld world, Outbox outbox, long term, int grant) {
         outbox.mayLease(term, grant, world.nowUs + 100 * SECOND);
         int leases = 0;
-        for (long atUs = 0; atUs < 99 * SECOND && leases < GrantNumbers.MAX_LEASES; leases++) {
+        for (long atUs = 0; atUs < 99 * SECOND && leases < Run.MAX_LEASES; leases++) {
             int index = leases;
             world.after(atUs, () -> prove(outbox, term, grant, index));
             atUs += world.random.nextLong((world.random.nextInt(10) == 0 ? 90 : 8) * SECOND);
@@ -152,13 +152,11 @@ class TotalsTest {
     }
 
     private static void prove(Outbox outbox, long term, int grant, int index) {
-        outbox.add(
-                ofRun(term, grant, index, GrantNumbers.MAX_LEASES, false),
-                total(term, grant, index, 1_000 * (index + 1)));
+        outbox.add(ofRun(term, grant, index, Run.MAX_LEASES, false), total(term, grant, index, 1_000 * (index + 1)));
     }
 
     private static Receipt total(long term, int grant, int index, int bytes) {
-        Receipt last = ofRun(term, grant, index, GrantNumbers.MAX_LEASES, false);
+        Receipt last = ofRun(term, grant, index, Run.MAX_LEASES, false);
         Mac holder = new Mac().use(KEYS.credentials(last.holder()).key());
         return last.asTotal(bytes, holder.totalProof(last.mint(), last.number(), bytes));
     }

@@ -2,10 +2,9 @@ package hearthcast.daemon.admin;
 
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.cluster.AdminToken;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Health;
-import hearthcast.common.tls.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,7 @@ public final class AdminServer implements AutoCloseable {
     private final @Nullable Listener secure;
     private final Metrics metrics = new Metrics();
     private final Map<String, Supplier<@Nullable String>> checks = new ConcurrentSkipListMap<>();
-    private volatile @Nullable AutoCloseable keys;
+    private volatile @Nullable KeyWatch keys;
     private volatile boolean starting = true;
 
     private AdminServer(Listener open, @Nullable Listener secure) {
@@ -48,14 +46,11 @@ public final class AdminServer implements AutoCloseable {
         }
     }
 
-    /** A server's two ports. What {@code keyWatch} starts is closed with them. */
-    public static AdminServer start(
-            Server me, Tls tls, AdminToken.Hashes operator, Function<AdminServer, AutoCloseable> keyWatch)
-            throws IOException {
-        Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), tls, operator);
+    public static AdminServer start(ClusterDir cluster, Server me) throws IOException {
+        Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), cluster.tls(), cluster.adminHashes());
         try {
             AdminServer admin = new AdminServer(Listener.plain(me.listenPrivatelyAt(me.metricsPort())), secure);
-            admin.keys = keyWatch.apply(admin);
+            admin.keys = new KeyWatch(cluster, me.role(), admin);
             return admin;
         } catch (IOException | RuntimeException e) {
             secure.close();

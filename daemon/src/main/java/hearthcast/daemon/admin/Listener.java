@@ -14,7 +14,6 @@ import hearthcast.client.cluster.Hosts;
 import hearthcast.common.tls.Tls;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -191,11 +190,9 @@ public final class Listener implements AutoCloseable {
             return refuse(Refusal.UNAUTHORIZED, 401, "the server does not accept this token or certificate");
         }
         String query = exchange.getRequestURI().getRawQuery();
-        InetAddress caller = exchange.getRemoteAddress().getAddress();
         try {
             try {
-                afterwards.add(
-                        route.gate.enter(new AdminRequest(query, new byte[0], caller), bodyBytes(exchange, route)));
+                afterwards.add(route.gate.enter(new AdminRequest(query, new byte[0]), bodyBytes(exchange, route)));
             } catch (IOException | BadInput refusal) {
                 discard(exchange.getRequestBody(), route.maxBodyBytes);
                 throw refusal;
@@ -204,7 +201,7 @@ public final class Listener implements AutoCloseable {
             if (body.length > route.maxBodyBytes) {
                 return refuse(Refusal.TOO_LARGE, 413, "the body is over " + route.maxBodyBytes + " bytes");
             }
-            return route.handler.handle(new AdminRequest(query, body, caller));
+            return route.handler.handle(new AdminRequest(query, body));
         } catch (BadInput e) {
             return refuse(Refusal.BAD_REQUEST, 400, String.valueOf(e.getMessage()));
         } catch (IOException e) {

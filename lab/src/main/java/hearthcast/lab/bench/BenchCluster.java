@@ -1,5 +1,6 @@
 package hearthcast.lab.bench;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -8,7 +9,6 @@ import hearthcast.common.process.Children;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package hearthcast.lab.cli;
 
 import static hearthcast.daemon.cli.Options.requireWithin;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.lab.bench.ledger.LedgerBench;
-import hearthcast.server.cluster.ClusterDir;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;

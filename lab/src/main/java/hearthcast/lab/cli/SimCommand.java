@@ -1,9 +1,7 @@
 package hearthcast.lab.cli;
 
 import hearthcast.BadInput;
-import hearthcast.common.io.Json;
 import hearthcast.daemon.cli.Options;
-import hearthcast.lab.collusion.PayTrial;
 import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.report.Report;
 import hearthcast.lab.scenario.Scenario;
@@ -20,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -105,27 +102,18 @@ final class SimCommand implements Callable<Integer> {
         if (out == null) {
             throw new BadInput("--out DIR is required with a scenario");
         }
-        Scenario seeded = seed == null ? scenario : scenario.withSeed(seed);
-        Policy chosen = Policies.named(policy, tune);
-        Function<Policy, Simulator> simulators =
-                each -> new Simulator(seeded, each, log(), counters).onThreads(threads);
-        PayTrial trial =
-                seeded.collusion() == null ? null : new PayTrial(seeded, seeded.collusion(), chosen, simulators);
-        Simulator simulator = trial == null ? simulators.apply(chosen) : trial.colluding();
+        Simulator simulator = new Simulator(
+                        seed == null ? scenario : scenario.withSeed(seed),
+                        Policies.named(policy, tune),
+                        log(),
+                        counters)
+                .onThreads(threads);
         createFolder(out);
         // An earlier run's record would not match this run's report.
         CsvRecorder.clear(out);
-        Path payFile = out.resolve("pay.json");
-        Files.deleteIfExists(payFile);
         Report report = noRecord ? simulator.runUnrecorded() : simulator.runRecorded(out);
         report.writeTo(out);
         spec.commandLine().getOut().println(report.summary().stripTrailing());
-        if (trial != null) {
-            PayTrial.Result pay = trial.compare();
-            Files.writeString(
-                    payFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(pay));
-            spec.commandLine().getOut().println(pay.summary());
-        }
         return report.kept() ? 0 : 1;
     }
 

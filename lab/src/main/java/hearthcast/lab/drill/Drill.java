@@ -2,6 +2,7 @@ package hearthcast.lab.drill;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.common.process.Children;
 import hearthcast.lab.drill.Rendezvous.Stage;
@@ -15,7 +16,6 @@ import hearthcast.lab.scenario.Event;
 import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.ScenarioFacts;
 import hearthcast.lab.world.World;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -127,7 +127,7 @@ public final class Drill {
                 plan.lanes());
         if (plan.hostIndex() == 0) {
             ScenarioFacts.recordEvents(scenario, scene.recorder());
-            noteNotApplied(scene.recorder());
+            noteUnsyncedLoss(scene.recorder());
             begin(scene.operator()::loadCatalog);
         }
         finishTasks(watch);
@@ -144,13 +144,10 @@ public final class Drill {
     }
 
     /** A killed process leaves its writes in the kernel's cache. Only cutting a machine's power loses them. */
-    private void noteNotApplied(Recorder recorder) {
+    private void noteUnsyncedLoss(Recorder recorder) {
         if (scenario.events().stream()
                 .anyMatch(event -> event instanceof Event.Kill kill && kill.disk() == Event.Disk.UNSYNCED_LOST)) {
             recorder.notApplied("unsynced_lost");
-        }
-        if (scenario.collusion() != null) {
-            recorder.notApplied("collusion");
         }
     }
 
@@ -184,7 +181,7 @@ public final class Drill {
 
     /** Keeps each server's counters beside its log. */
     private void saveStatuses(ClusterDir cluster, HostServers servers) {
-        try (AdminClient client = cluster.asOperator().withTimeout(Duration.ofSeconds(2))) {
+        try (AdminClient client = AdminClient.operator(cluster).withTimeout(Duration.ofSeconds(2))) {
             for (Supervised one : servers.local()) {
                 try {
                     byte[] status = client.send(one.server(), "GET", "/status", new byte[0]);

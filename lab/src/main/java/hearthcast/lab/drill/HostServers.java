@@ -1,5 +1,6 @@
 package hearthcast.lab.drill;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Child;
@@ -7,7 +8,6 @@ import hearthcast.common.process.Children;
 import hearthcast.lab.rig.DrillDir;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.world.World;
-import hearthcast.server.cluster.ClusterDir;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;

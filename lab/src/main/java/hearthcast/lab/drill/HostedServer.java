@@ -1,5 +1,6 @@
 package hearthcast.lab.drill;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.catalog.SegmentKey;
@@ -11,12 +12,11 @@ import hearthcast.lab.rig.DriftingEnv;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
-import hearthcast.lab.world.LiveShow;
+import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.origin.OriginProcess;
 import hearthcast.server.scheduler.SchedulerProcess;
 import hearthcast.server.scheduler.Wiring;
@@ -117,7 +117,7 @@ public final class HostedServer implements Wiring {
                 me,
                 cluster.dataDir(me),
                 new OriginProcess.Hooks(this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
-        for (LiveShow title : world.programme().liveTitles()) {
+        for (LiveTitle title : world.programme().liveTitles()) {
             Thread.ofVirtual().start(() -> encode(title, origin));
         }
         Thread.ofVirtual().start(() -> countBids(origin, recorder("-bids")));
@@ -145,21 +145,25 @@ public final class HostedServer implements Wiring {
     }
 
     /** Stands for the encoder. After a restart it carries on from the newest segment. */
-    private void encode(LiveShow title, OriginProcess origin) {
+    private void encode(LiveTitle title, OriginProcess origin) {
         rig.awaitTime(title.firstPublishedUs());
-        for (int part = Math.max(0, title.newestAt(rig.nowUs())); part < title.parts(); part++) {
-            rig.awaitTime(title.publishedUs(part));
-            title.edges(part).forEach(origin::published);
+        for (int sequence = Math.max(0, title.newestAt(rig.nowUs())); sequence < title.segments(); sequence++) {
+            rig.awaitTime(title.publishedUs(sequence));
+            for (int track = 0; track <= world.programme().indexTrack(); track++) {
+                origin.published(SegmentKey.of(title.id(), track, sequence));
+            }
         }
     }
 
     private boolean isPublished(long segment) {
         int title = SegmentKey.title(segment);
         int sequence = SegmentKey.sequence(segment);
-
+        if (SegmentKey.track(segment) > world.programme().indexTrack()) {
+            return false;
+        }
         return title < world.scenario().catalog().titles()
-                ? SegmentKey.track(segment) < world.programme().indexTrack()
-                        && sequence < world.scenario().catalog().segmentsPerTitle()
-                : world.programme().liveTitles().stream().anyMatch(live -> live.isPublished(segment, rig.nowUs()));
+                ? sequence < world.scenario().catalog().segmentsPerTitle()
+                : world.programme().liveTitles().stream()
+                        .anyMatch(live -> live.id() == title && sequence <= live.newestAt(rig.nowUs()));
     }
 }

@@ -1,14 +1,13 @@
 package hearthcast.lab.drill;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.ledger.Balance;
 import hearthcast.lab.record.Recorder;
-import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.world.World;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.ledger.LedgerClient;
 import java.io.IOException;
@@ -43,9 +42,8 @@ final class Operator implements AutoCloseable {
         ledger = new LedgerClient(cluster);
     }
 
-    /** Loads the table of ISPs, lists the on-demand titles, and waits until every server has them. */
+    /** Lists the on-demand titles, and waits until every server has them. */
     void loadCatalog() throws IOException, InterruptedException {
-        persist(() -> control.setIsps(world.providers().table(Overlay.MOST_LANES)));
         persist(() -> control.load(world.programme().yesterday().titles()));
         persist(() -> {
             var behind = control.awaitServers(control.listing().version(), Duration.ofSeconds(10));

@@ -1,6 +1,7 @@
 package hearthcast.lab.drill;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.lab.record.CsvRecorder;
@@ -9,7 +10,6 @@ import hearthcast.lab.rig.DrillDir;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.world.World;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,9 +10,6 @@ public enum Measure {
     /** Received by viewers and not played. */
     WASTED_BYTES,
     CROSS_REGION_BYTES,
-    /** All that one home got from another, and the part of that between two ISPs. */
-    PEER_BYTES,
-    CROSS_ISP_BYTES,
     COPIED_BYTES,
     /** Messages that asked a scheduler for a source for a player. */
     ASKS,
@@ -35,11 +32,7 @@ public enum Measure {
     /** Searches for a player that a scheduler answered, at the first ask or a later one. */
     ANSWERS,
     /** Tickets that reached an origin, taken or not. An origin has no region, so they are filed under the first. */
-    ORIGIN_BIDS,
-    /** Requests for a live title, and those of them that were played on the top rung and below it. */
-    LIVE_REQUESTS,
-    LIVE_ON_TOP,
-    LIVE_DOWNGRADED;
+    ORIGIN_BIDS;
 
     /** What a sound core never does. */
     public static final List<Measure> BREACHES =

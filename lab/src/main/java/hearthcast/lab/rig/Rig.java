@@ -1,8 +1,8 @@
 package hearthcast.lab.rig;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.World;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Files;

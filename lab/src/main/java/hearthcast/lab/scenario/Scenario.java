@@ -3,7 +3,6 @@ package hearthcast.lab.scenario;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** A checked scenario file. */
 public record Scenario(
@@ -18,8 +17,7 @@ public record Scenario(
         Network network,
         List<Area> regions,
         List<BoxClass> classes,
-        List<Event> events,
-        @Nullable Collusion collusion) {
+        List<Event> events) {
     /** How many replicas the ledger and control each have. */
     public static final int REPLICAS = 3;
 
@@ -42,12 +40,6 @@ public record Scenario(
         return ScenarioReader.parse(toml, source);
     }
 
-    /** No request's deadline is later. */
-    public long lastDeadlineUs() {
-        boolean hasParts = events.stream().anyMatch(event -> event instanceof Event.Live show && show.partUs() > 0);
-        return durationUs + Math.max(viewers.deadlineUs(), hasParts ? Event.Live.LEAD_US + catalog.segmentUs() : 0);
-    }
-
     public Scenario withSeed(long other) {
         return new Scenario(
                 name,
@@ -61,8 +53,7 @@ public record Scenario(
                 network,
                 regions,
                 classes,
-                events,
-                collusion);
+                events);
     }
 
     /**
@@ -89,18 +80,7 @@ public record Scenario(
 
     /** The {@code [viewers]} table. */
     public record Audience(
-            int deadlineUs,
-            long meanWatchUs,
-            List<Long> downlinksBytesPerS,
-            int readAheadUs,
-            Player player,
-            boolean serve) {
-        /** Viewers that are no sources. */
-        public Audience(
-                int deadlineUs, long meanWatchUs, List<Long> downlinksBytesPerS, int readAheadUs, Player player) {
-            this(deadlineUs, meanWatchUs, downlinksBytesPerS, readAheadUs, player, false);
-        }
-    }
+            int deadlineUs, long meanWatchUs, List<Long> downlinksBytesPerS, int readAheadUs, Player player) {}
 
     public enum Player {
         /** Asks at the top rung, and may be given a lower one in mid-request. */
@@ -135,16 +115,6 @@ public record Scenario(
     }
 
     /**
-     * The keys of {@code [network]} that begin with {@code isp_}.
-     *
-     * @param neverLend with {@code neverCross}, the places in {@code shares} of the ISPs that the operator has marked
-     */
-    public record Isps(List<Double> shares, List<Integer> neverLend, List<Integer> neverCross) {
-        /** The operator loads no table. */
-        public static final Isps NONE = new Isps(List.of(), List.of(), List.of());
-    }
-
-    /**
      * The {@code [network]} table.
      *
      * @param crossRegionBytesPerS {@link Long#MAX_VALUE} if unlimited
@@ -160,8 +130,7 @@ public record Scenario(
             double goodput,
             double unreachableShare,
             double clockDriftPpm,
-            Routers routers,
-            Isps isps) {
+            Routers routers) {
         /** Draws the further delay of one datagram, or of one transfer's start. */
         public long drawJitterUs(RandomGenerator random) {
             return jitterUs == 0 ? 0 : (long) (-jitterUs * StrictMath.log1p(-random.nextDouble()));

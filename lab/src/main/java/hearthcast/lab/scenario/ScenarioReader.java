@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Turns TOML into a {@link Scenario}. */
@@ -38,8 +37,7 @@ final class ScenarioReader {
 
     static Scenario parse(String toml, String source) {
         Table root = Table.parse(toml, source)
-                .allowing(
-                        "name seed duration_s warmup_s central catalog viewers network region box_class event collusion");
+                .allowing("name seed duration_s warmup_s central catalog viewers network region box_class event");
         String name = root.text("name");
         long durationUs = root.seconds("duration_s", 0.001, LONGEST_RUN_S);
         long warmupUs = root.seconds("warmup_s");
@@ -73,8 +71,7 @@ final class ScenarioReader {
                 network(root.table("network")),
                 regions,
                 classes,
-                events,
-                root.has("collusion") ? Collusion.read(root.table("collusion")) : null);
+                events);
     }
 
     private static Library library(Table table) {
@@ -110,19 +107,18 @@ final class ScenarioReader {
     }
 
     private static Audience audience(Table table) {
-        table.allowing("deadline_ms mean_watch_s downlink_mbps read_ahead_s player serve");
+        table.allowing("deadline_ms mean_watch_s downlink_mbps read_ahead_s player");
         return new Audience(
                 (int) Math.round(table.number("deadline_ms", 1, 600_000) * 1e3),
                 table.seconds("mean_watch_s", 0.001, 1e9),
                 table.has("downlink_mbps") ? table.mbpsList("downlink_mbps", LEAST_MBPS) : List.of(50 * 125_000L),
                 table.has("read_ahead_s") ? (int) table.seconds("read_ahead_s", 0, LONGEST_READ_AHEAD_S) : 0,
-                table.has("player") ? table.choice("player", Scenario.Player.class) : Scenario.Player.LIBRARY,
-                table.has("serve") && table.flag("serve"));
+                table.has("player") ? table.choice("player", Scenario.Player.class) : Scenario.Player.LIBRARY);
     }
 
     private static Network network(Table table) {
         table.allowing("peer_rtt_ms scheduler_rtt_ms cross_region_rtt_ms cross_region_mbps loss unreachable_share"
-                + " goodput jitter_ms clock_drift_ppm nat ipv6_share isp_shares isp_never_lends isp_never_crosses");
+                + " goodput jitter_ms clock_drift_ppm nat ipv6_share");
         return new Network(
                 delayUs(table, "peer_rtt_ms"),
                 delayUs(table, "scheduler_rtt_ms"),
@@ -133,22 +129,7 @@ final class ScenarioReader {
                 table.number("goodput", 0.02, 1, 0),
                 table.shareOrZero("unreachable_share"),
                 table.number("clock_drift_ppm", 0, 500_000, 0),
-                routers(table),
-                isps(table));
-    }
-
-    private static Scenario.Isps isps(Table network) {
-        if (Stream.of("isp_shares", "isp_never_lends", "isp_never_crosses").noneMatch(network::has)) {
-            return Scenario.Isps.NONE;
-        }
-        List<Double> shares = network.shares("isp_shares");
-        double total = shares.stream().mapToDouble(Double::doubleValue).sum();
-        if (Math.abs(total - 1) > SHARE_TOLERANCE + 1e-9) {
-            throw network.problem("isp_shares", "add up to " + (float) total + ", not 1");
-        }
-        Function<String, List<Integer>> marked =
-                key -> network.has(key) ? network.wholes(key, 0, shares.size() - 1) : List.of();
-        return new Scenario.Isps(shares, marked.apply("isp_never_lends"), marked.apply("isp_never_crosses"));
+                routers(table));
     }
 
     private static Scenario.Routers routers(Table network) {

@@ -30,11 +30,6 @@ public interface Policy {
     /** Whether it uses leases and receipts at all. */
     boolean leased();
 
-    /** Whether its boxes can serve slivers. Otherwise their warm caches have whole copies in the same space. */
-    default boolean takesSlivers() {
-        return false;
-    }
-
     /** Called on every start of a home. {@code box} is its disk, or null for a viewer. */
     HomeCore home(
             Env env, Credentials me, Directory directory, Transport transport, Witness witness, Home.@Nullable Box box);
@@ -44,7 +39,4 @@ public interface Policy {
 
     /** Called on every start of the origin. The simulator paces its bytes through {@code limiter}. */
     OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter);
-
-    /** Called once in each simulated second, while every lane stands still. */
-    default void onSecond(long nowUs) {}
 }

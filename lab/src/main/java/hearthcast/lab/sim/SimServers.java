@@ -8,7 +8,6 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
-import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import hearthcast.core.origin.EgressLimiter;
@@ -16,8 +15,8 @@ import hearthcast.lab.scenario.Event;
 import hearthcast.lab.scenario.Scenario.Area;
 import hearthcast.lab.sim.net.Incarnation;
 import hearthcast.lab.sim.net.Machine;
-import hearthcast.lab.world.LiveShow;
 import hearthcast.lab.world.Programme;
+import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.protocol.Counters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,7 +39,6 @@ final class SimServers implements Directory {
     private final Quorum control;
     private final Accounts accounts = new Accounts();
     private final Topology topology;
-    private final IspTable isps;
     private int shards;
     private Catalog catalog;
     private LongConsumer tellOrigin = _ -> {};
@@ -48,7 +46,6 @@ final class SimServers implements Directory {
     SimServers(Studio studio) {
         this.studio = studio;
         programme = studio.world.programme();
-        isps = studio.world.providers().table(1);
         catalog = programme.catalogAt(Studio.BOOT_US);
         List<Region> regions = new ArrayList<>();
         for (Area area : studio.world.scenario().regions()) {
@@ -78,15 +75,10 @@ final class SimServers implements Directory {
         return catalog;
     }
 
-    @Override
-    public IspTable isps() {
-        return isps;
-    }
-
     void start() {
         all().forEach(SimServer::start);
         studio.lanes.every(SYNC_US, this::syncCatalog);
-        for (LiveShow title : programme.liveTitles()) {
+        for (LiveTitle title : programme.liveTitles()) {
             publish(title, title.newestAt(studio.lanes.nowUs()) + 1);
         }
     }
@@ -131,7 +123,8 @@ final class SimServers implements Directory {
         }
         int sequence = SegmentKey.sequence(segment);
         return title.live()
-                ? programme.liveTitles().stream().anyMatch(live -> live.isPublished(segment, nowUs))
+                ? programme.liveTitles().stream()
+                        .anyMatch(live -> live.id() == title.id() && sequence <= live.newestAt(nowUs))
                 : sequence < title.tracks().getFirst().segments();
     }
 
@@ -205,19 +198,22 @@ final class SimServers implements Directory {
         }
     }
 
-    private void publish(LiveShow title, int part) {
-        if (part < title.parts()) {
-            studio.lanes.at(title.publishedUs(part), () -> {
+    private void publish(LiveTitle title, int sequence) {
+        if (sequence < title.segments()) {
+            studio.lanes.at(title.publishedUs(sequence), () -> {
                 announceNewest(title);
-                publish(title, part + 1);
+                publish(title, sequence + 1);
             });
         }
     }
 
     /** As in the origin's process, the core hears only of titles that its catalogue marks live. */
-    private void announceNewest(LiveShow title) {
-        if (catalog.title(title.id()) != null) {
-            title.edges(title.newestAt(studio.lanes.nowUs())).forEach(tellOrigin);
+    private void announceNewest(LiveTitle title) {
+        int sequence = title.newestAt(studio.lanes.nowUs());
+        if (sequence >= 0 && catalog.title(title.id()) != null) {
+            for (int track = 0; track <= programme.indexTrack(); track++) {
+                tellOrigin.accept(SegmentKey.of(title.id(), track, sequence));
+            }
         }
     }
 }

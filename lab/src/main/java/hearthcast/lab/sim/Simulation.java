@@ -38,7 +38,7 @@ final class Simulation {
         scenario = world.scenario();
         studio = new Studio(world, policy, layout, lanes, this::has);
         servers = new SimServers(studio);
-        List<BoxDisk> disks = disks(policy);
+        List<BoxDisk> disks = disks();
         for (int home = 0; home < world.homes(); home++) {
             households.add(new SimHome(
                     studio,
@@ -46,16 +46,6 @@ final class Simulation {
                     servers,
                     home,
                     home < world.boxes() ? disks.get(home) : null));
-        }
-        for (int viewer = world.boxes();
-                viewer < world.homes() && scenario.viewers().serve();
-                viewer++) {
-            int region = world.region(viewer);
-            int boxes = scenario.regions().get(region).boxes();
-            if (boxes > 0) {
-                SimHome box = households.get(world.firstBox(region) + viewer % boxes);
-                households.get(viewer).playInto(box, scenario.network().peerRttUs());
-            }
         }
     }
 
@@ -72,7 +62,7 @@ final class Simulation {
                 studio.lanes.at(fault.atUs(), () -> apply(event, fault));
             }
         }
-        long lastEndUs = scenario.lastDeadlineUs();
+        long lastEndUs = scenario.durationUs() + scenario.viewers().deadlineUs();
         while (studio.lanes.nowUs() <= lastEndUs + 1) {
             runSecond(eachSecond);
         }
@@ -108,7 +98,7 @@ final class Simulation {
         return households.get(home);
     }
 
-    private List<BoxDisk> disks(Policy policy) {
+    private List<BoxDisk> disks() {
         Catalog onDemand = world.programme().onDemand();
         List<BoxDisk> disks = IntStream.range(0, world.boxes())
                 .parallel()
@@ -123,7 +113,6 @@ final class Simulation {
                     world,
                     region,
                     shards,
-                    policy.takesSlivers(),
                     (box, shelves) -> disks.get(box).cache().warm(shelves));
         });
         return disks;
@@ -182,7 +171,6 @@ final class Simulation {
 
     private void runSecond(LongConsumer eachSecond) {
         studio.lanes.runUntil(studio.lanes.nowUs() + SECOND_US);
-        studio.policy.onSecond(studio.lanes.nowUs());
         eachSecond.accept(studio.lanes.nowUs());
     }
 }

@@ -1,7 +1,6 @@
 package hearthcast.lab.sim;
 
 import hearthcast.BadInput;
-import hearthcast.core.ledger.Accounts;
 import hearthcast.lab.check.Audit;
 import hearthcast.lab.check.Checker;
 import hearthcast.lab.record.CsvRecorder;
@@ -38,7 +37,6 @@ public final class Simulator {
     private LaneLayout layout;
     private int threads = 1;
     private boolean drained;
-    private Accounts accounts = new Accounts();
     private long mostEventsPerS = Long.MAX_VALUE;
     private long events;
     private Consumer<Simulation> preparation = _ -> {};
@@ -113,11 +111,6 @@ public final class Simulator {
         return drained;
     }
 
-    /** The ledger as the last run left it. */
-    public Accounts accounts() {
-        return accounts;
-    }
-
     private void simulate(IntFunction<Recorder> recorders, LongConsumer eachSecond) {
         try (Lanes lanes = new Lanes(
                 layout.shape(threads), Studio.BOOT_US, world.scenario().seed(), recorders)) {
@@ -128,7 +121,6 @@ public final class Simulator {
             simulation.run(eachSecond.andThen(progress::onSecond).andThen(_ -> requireCalm(lanes)));
             progress.onEnd();
             drained = simulation.isDrained();
-            accounts = simulation.servers().accounts();
         }
     }
 

@@ -3,8 +3,7 @@ package hearthcast.lab.availability;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import hearthcast.daemon.cli.CommandTree;
-import hearthcast.lab.cli.LabCommands;
+import hearthcast.lab.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -73,8 +72,7 @@ class AvailabilityTest {
         String[] words = {
             "availability", trace.toString(), "--horizon-s=100", "--every-s=100", "--predictions=" + predictions
         };
-        assertThat(CommandTree.of(LabCommands.ALL).setOut(out).setErr(out).execute(words))
-                .isEqualTo(status);
+        assertThat(Main.commandLine().setOut(out).setErr(out).execute(words)).isEqualTo(status);
         return said.toString();
     }
 

@@ -10,8 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import hearthcast.BadInput;
-import hearthcast.daemon.cli.CommandTree;
-import hearthcast.lab.cli.LabCommands;
+import hearthcast.lab.cli.Main;
 import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.report.Promise;
 import hearthcast.lab.report.Report;
@@ -496,7 +495,7 @@ class CheckerTest {
 
     private static int command(String... words) {
         PrintWriter ignored = new PrintWriter(new StringWriter());
-        return CommandTree.of(LabCommands.ALL).setOut(ignored).setErr(ignored).execute(words);
+        return Main.commandLine().setOut(ignored).setErr(ignored).execute(words);
     }
 
     private static Report check(Path... dirs) {

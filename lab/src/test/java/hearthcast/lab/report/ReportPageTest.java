@@ -3,8 +3,7 @@ package hearthcast.lab.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.Tab;
-import hearthcast.daemon.cli.CommandTree;
-import hearthcast.lab.cli.LabCommands;
+import hearthcast.lab.cli.Main;
 import hearthcast.lab.scenario.Scenarios;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -65,7 +64,7 @@ class ReportPageTest {
     private String simulate(String policy) throws Exception {
         Path scenario = Files.writeString(folder.resolve("small.toml"), Scenarios.SMALL + EVENTS);
         Path result = folder.resolve(policy);
-        int status = CommandTree.of(LabCommands.ALL)
+        int status = Main.commandLine()
                 .setOut(new PrintWriter(out, true))
                 .execute("sim", scenario.toString(), "--out", result.toString(), "--policy", policy);
         assertThat(status).as(out.toString()).isZero();

@@ -28,7 +28,6 @@ public final class Mac {
     private static final long RUN = -32;
     private static final long RUN_PROOF = -33;
     private static final long TOTAL_PROOF = -34;
-    private static final long APPRAISED_RUN = -35;
 
     private long k0;
     private long k1;
@@ -109,54 +108,21 @@ public final class Mac {
         return begin().word(PROOF).word(mint).word(bytes).end(0);
     }
 
-    /** Like {@link #mint}, for a whole {@link GrantNumbers}. It leaves 49 bits to guess, each guess in a call to a server. */
+    /** Like {@link #mint}, for a whole {@link Run}. It leaves 49 bits to guess, each guess in a call to a server. */
     public long mintRun(long box, long term, int grant, long holder, int worthPerLease, int leases, boolean forCopy) {
-        return mintRun(
-                RUN,
-                GrantNumbers.TERMS_MASK,
-                box,
-                term,
-                grant,
-                holder,
-                GrantNumbers.terms(worthPerLease, leases, forCopy));
+        return mintRun(box, term, grant, holder, Run.terms(worthPerLease, leases, forCopy));
     }
 
-    /** The same with an {@link Appraisal}, which leaves 39 bits. At the ledger's full rate, forging one grant takes a day and a half. */
-    public long mintRun(
-            long box,
-            long term,
-            int grant,
-            long holder,
-            int worthPerLease,
-            int leases,
-            boolean forCopy,
-            int appraisal) {
-        return mintRun(
-                APPRAISED_RUN,
-                Appraisal.MASK,
-                box,
-                term,
-                grant,
-                holder,
-                appraisal | GrantNumbers.terms(worthPerLease, leases, forCopy));
-    }
-
-    public boolean isAppraisedMint(long box, long term, int grant, long holder, long mint) {
-        return mintRun(APPRAISED_RUN, Appraisal.MASK, box, term, grant, holder, (int) mint) == mint;
-    }
-
-    /** With an appraisal or without: boxes hold receipts from schedulers of earlier releases. */
     public boolean isRunMint(long box, long term, int grant, long holder, long mint) {
-        return isAppraisedMint(box, term, grant, holder, mint)
-                || mintRun(RUN, GrantNumbers.TERMS_MASK, box, term, grant, holder, (int) mint) == mint;
+        return mintRun(box, term, grant, holder, (int) mint & Run.TERMS_MASK) == mint;
     }
 
-    /** Under the holder's key: says how many bytes it verified under the lease of this number, in the grant with this mint. */
+    /** Under the holder's key: says how many bytes it verified under the lease of this number, in the run with this mint. */
     public long proof(long mint, int number, int bytes) {
         return proof(RUN_PROOF, mint, number, bytes);
     }
 
-    /** The same for that lease and all the grant's earlier ones together. */
+    /** The same for that lease and all the run's earlier ones together. */
     public long totalProof(long mint, int number, int bytes) {
         return proof(TOTAL_PROOF, mint, number, bytes);
     }
@@ -221,11 +187,9 @@ public final class Mac {
         return new Key(k0, k1);
     }
 
-    /** The mask's bits of {@code plain} are shown, and the MAC fills the rest. */
-    private long mintRun(long tag, int mask, long box, long term, int grant, long holder, int plain) {
-        int terms = plain & mask;
+    private long mintRun(long box, long term, int grant, long holder, int terms) {
         long packed = (long) terms << Integer.SIZE | Integer.toUnsignedLong(grant);
-        return (begin().word(tag).word(box).word(term).word(packed).word(holder).end(0) & ~mask) | terms;
+        return (begin().word(RUN).word(box).word(term).word(packed).word(holder).end(0) & ~Run.TERMS_MASK) | terms;
     }
 
     private long mintMac(long box, long term, long number, long holder) {

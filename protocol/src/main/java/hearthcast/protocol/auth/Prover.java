@@ -4,12 +4,6 @@ package hearthcast.protocol.auth;
 public final class Prover {
     private long totalBytes;
 
-    /** Whether one more whole lease would take the total past the grant's {@link Appraisal}, so that the box would not claim it. */
-    public boolean isFull(long mint) {
-        return Appraisal.isExceeded(
-                mint, 0, Math.clamp(totalBytes + GrantNumbers.leaseBytes(mint), 0, Integer.MAX_VALUE), true);
-    }
-
     /** Call it once for each lease, with a {@code mac} that uses the holder's key. */
     public Proof prove(Mac mac, Ticket lease, int verifiedBytes) {
         if (verifiedBytes <= 0) {

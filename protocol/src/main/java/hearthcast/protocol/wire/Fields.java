@@ -9,15 +9,6 @@ import hearthcast.protocol.message.PermitEncoder;
 
 /** Reads and writes the composite fields that several messages share. */
 public final class Fields {
-    /** The bits of a grant's {@code open} field. */
-    public static final int NEEDS_NO_PUNCH = 1;
-
-    public static final int OUTSIDER = 2;
-    public static final int SCARCE = 4;
-
-    /** The bits from this one up are 0, or one more than the number of the stripe that the shard vouches for. */
-    public static final int VOUCHED_SHIFT = 3;
-
     private Fields() {}
 
     public static long address(EndpointDecoder from) {

@@ -2,12 +2,12 @@ package hearthcast.server.bootstrap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.KeyFolder;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
-import hearthcast.server.cluster.KeyFolder;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.function.BiConsumer;

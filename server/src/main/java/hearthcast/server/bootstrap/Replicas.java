@@ -3,6 +3,7 @@ package hearthcast.server.bootstrap;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -12,7 +13,6 @@ import hearthcast.common.process.Shell;
 import hearthcast.raft.Replica;
 import hearthcast.raft.ReplicaConfig;
 import hearthcast.raft.StateMachine;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -31,7 +31,6 @@ public final class Replicas {
             + "000000000000000000" // no periods
             + "02ffffffff0202ffffffff00" // no doubt
             + "00000000" // no forks
-            + "00000000" // no holds or adjustments
             + "00000000"; // no accounts
 
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
@@ -57,7 +56,7 @@ public final class Replicas {
 
     /** Whether a replica answers at its address. One that refuses the caller's token or certificate has answered too. */
     public static boolean isAnyRunning(ClusterDir cluster, List<Server> replicas) {
-        try (AdminClient client = cluster.asOnlooker()) {
+        try (AdminClient client = AdminClient.onlooker(cluster)) {
             return replicas.stream().anyMatch(replica -> answers(client, replica));
         }
     }

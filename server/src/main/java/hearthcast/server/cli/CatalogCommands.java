@@ -3,6 +3,7 @@ package hearthcast.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
@@ -11,7 +12,6 @@ import hearthcast.client.hls.FallbackUrl;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.PopularityFile;
 import java.io.IOException;
@@ -57,7 +57,6 @@ public final class CatalogCommands {
                     String kind = title.live() ? "live" : listing.isInPlace(id) ? "in-place" : "on-demand";
                     FallbackUrl fallback = listing.fallback(id);
                     String note = fallback == null ? "" : "  (fallback " + fallback.text() + ")";
-                    note += title.embargo().isHeld() ? "  (" + PremiereCommand.describe(title.embargo()) + ")" : "";
                     rows.put(id, row(title, kind, listing.publication(id)) + note);
                 });
             }

@@ -1,6 +1,6 @@
 package hearthcast.server.cli;
 
-import hearthcast.server.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterDir;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

@@ -1,14 +1,13 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.common.io.Mbps;
 import hearthcast.daemon.cli.Options;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.ControlServer;
-import hearthcast.server.control.EnrolmentLimits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
@@ -25,21 +24,13 @@ import picocli.CommandLine.Parameters;
                 "Runs one of the three replicas that keep the catalogue, settings and keys; or, with a command, backs them up.",
         subcommands = {ControlCommand.TakeBackup.class, RestoreCommand.OfControl.class, ControlCommand.Resume.class})
 public final class ControlCommand extends ReplicaCommand {
-    @Option(
-            names = "--enrolments-per-address",
-            paramLabel = "N",
-            description =
-                    "How many homes this replica enrols a day from one address with the shared token; 0 refuses that token. Default: ${DEFAULT-VALUE}.")
-    int enrolmentsPerAddress = EnrolmentLimits.PER_ADDRESS;
-
     ControlCommand() {
         super(Role.CONTROL);
     }
 
     @Override
     void serve(ClusterDir cluster, int index, Path data, List<InetSocketAddress> peers) throws IOException {
-        Options.requireWithin("--enrolments-per-address", enrolmentsPerAddress, 0, Integer.MAX_VALUE);
-        ControlServer server = ControlServer.start(cluster, index, data, peers, enrolmentsPerAddress);
+        ControlServer server = ControlServer.start(cluster, index, data, peers);
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.failure().join();
     }

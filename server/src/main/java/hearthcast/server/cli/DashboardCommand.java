@@ -1,11 +1,11 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.common.cli.Signals;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.daemon.cli.Options;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.dashboard.Dashboard;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -3,6 +3,7 @@ package hearthcast.server.cli;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Listing;
@@ -10,7 +11,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.scheduler.BoxReport;
 import hearthcast.core.scheduler.TitleReport;
 import hearthcast.protocol.auth.HomeId;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Explanation;
 import hearthcast.server.control.FleetHealth;
@@ -43,7 +43,7 @@ public final class ExplainCommand extends OperatorCommand {
         if ((name == null) == (box == null)) {
             throw new BadInput("give either --title or --box");
         }
-        try (AdminClient client = cluster.asOperator()) {
+        try (AdminClient client = AdminClient.operator(cluster)) {
             Listing listing = new DirectoryFetcher(client, cluster.trust())
                     .newestAmong(ServerSurvey.of(client, cluster.spec().servers(), TIMEOUT));
             if (listing == null) {
@@ -89,13 +89,7 @@ public final class ExplainCommand extends OperatorCommand {
         listing.settings().spec().checkHome(id);
         RegionSpec region = listing.settings().spec().regions().get(HomeId.region(id));
         say("Box %d is in region %s and ledger group %d.".formatted(id, region.name(), HomeId.ledgerGroup(id)));
-        // The table of ISPs may have moved it to another.
-        List<RegionSpec> asked = listing.settings().isps().isEmpty()
-                ? List.of(region)
-                : listing.settings().spec().regions();
-        List<BoxReport> reports = asked.stream()
-                .flatMap(each -> ask(client, each, "/explain/box?id=" + id, BoxReport[].class).stream())
-                .toList();
+        List<BoxReport> reports = ask(client, region, "/explain/box?id=" + id, BoxReport[].class);
         Explanation.ofBox(id, listing.settings(), reports).forEach(line -> say("  " + line));
     }
 

@@ -1,15 +1,15 @@
 package hearthcast.server.cli;
 
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Sites;
 import hearthcast.common.process.Shell;
 import hearthcast.common.toml.Table;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
-import hearthcast.server.cluster.Sites;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

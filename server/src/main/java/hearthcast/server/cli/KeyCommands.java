@@ -2,10 +2,10 @@ package hearthcast.server.cli;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.BoxListFile;
 import hearthcast.server.control.ControlClient;
 import java.io.IOException;
@@ -190,7 +190,7 @@ public final class KeyCommands {
                 throw new BadInput("leave out --retire: replacing this key retires the earlier one");
             }
             KeyKind kind = certificate ? KeyKind.CERTIFICATE : directoryKey ? KeyKind.DIRECTORY : KeyKind.MANIFEST;
-            try (AdminClient client = cluster.asOperator()) {
+            try (AdminClient client = AdminClient.operator(cluster)) {
                 KeyReplacement replacement = new KeyReplacement(this, cluster, control, client, kind, force);
                 return retire ? replacement.retireManifestKeys() : replacement.replace();
             }

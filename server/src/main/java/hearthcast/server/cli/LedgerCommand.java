@@ -1,7 +1,7 @@
 package hearthcast.server.cli;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.ledger.LedgerServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,12 +14,9 @@ import picocli.CommandLine.Command;
         description =
                 "Runs one ledger replica, which credits boxes' receipts; or, with a command, works on the ledger.",
         subcommands = {
-            ExportTask.class,
+            LedgerTasks.Export.class,
             LedgerTasks.OneBalance.class,
             LedgerTasks.ClosePeriod.class,
-            EntryTask.HoldPay.class,
-            EntryTask.ReleasePay.class,
-            EntryTask.AdjustPay.class,
             LedgerTasks.Reconcile.class,
             LedgerTasks.ListPeriods.class,
             LedgerTasks.TakeBackup.class,

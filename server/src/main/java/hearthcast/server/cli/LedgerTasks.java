@@ -5,8 +5,10 @@ import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.Doubt;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.daemon.cli.Options;
+import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.Ceiling;
 import hearthcast.server.ledger.LedgerClient;
 import hearthcast.server.ledger.Payouts;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Spec;
 
 /** The subcommands of {@code ledger} that call a running ledger. */
 final class LedgerTasks {
-    static final String HEADER = "box,receipts,bytes";
+    private static final String HEADER = "box,receipts,bytes";
     private static final int OUTPUT_BUFFER_CHARS = 1 << 16;
     private static final int MOST_WAIT_S = 86_400;
 
@@ -75,6 +77,68 @@ final class LedgerTasks {
         }
     }
 
+    @Command(name = "export", description = "Prints box,receipts,bytes as CSV, for every box that has been credited.")
+    static final class Export extends Task {
+        @Option(names = "--period", paramLabel = "NAME", description = "Only this closed period. Default: all time.")
+        @Nullable
+        String period;
+
+        /**
+         * Shows viewers' bytes apart from copies'. Off, since it adds two columns that a payroll's import may not
+         * expect. Turn it on to pay the two at different rates. It adds a function, and no gain was measured. See
+         * journal/switches.md.
+         */
+        @Option(
+                names = "--split",
+                description = "Adds viewer_bytes and copy_bytes: what went to viewers, and to other boxes.")
+        boolean split;
+
+        @Option(
+                names = "--held",
+                description =
+                        "With --period: prints what the period holds back above its ceiling, and not what it pays.")
+        boolean held;
+
+        private long boxesHeld;
+
+        @Override
+        void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            if (held && period == null) {
+                throw new BadInput("--held needs --period NAME");
+            }
+            out.print(HEADER + (split ? ",viewer_bytes,copy_bytes\n" : "\n"));
+            Payouts.Pass rows = (row, ceilingBytes) -> {
+                boolean isOver = row.bytes() > ceilingBytes;
+                boxesHeld += isOver ? 1 : 0;
+                if (isOver || !held) {
+                    print(held ? row.held(ceilingBytes) : row.payable(ceilingBytes), out);
+                }
+            };
+            BenchAccounts invented = new BenchAccounts(cluster.open().spec());
+            if (period == null) {
+                ledger.exportTotals(invented.passes(rows));
+            } else {
+                payouts(ledger).export(period, invented.passes(rows));
+            }
+            if (invented.leftOut() > 0) {
+                command.commandLine()
+                        .getErr()
+                        .println("Left out " + invented.leftOut() + " accounts that `bench ledger` invented.");
+            }
+            if (boxesHeld > 0 && !held) {
+                command.commandLine()
+                        .getErr()
+                        .println("Boxes that earned more than the period's ceiling: " + boxesHeld
+                                + ". The excess is held; add --held to list it.");
+            }
+        }
+
+        private void print(Earned row, PrintWriter out) {
+            out.print(csv(row.balance()) + (split ? "," + (row.bytes() - row.copyBytes()) + "," + row.copyBytes() : "")
+                    + "\n");
+        }
+    }
+
     @Command(name = "balance", description = "Prints box,receipts,bytes as CSV, for one box.")
     static final class OneBalance extends Task {
         @Parameters(paramLabel = "BOX", description = "The box's id.")
@@ -97,18 +161,12 @@ final class LedgerTasks {
         @Parameters(paramLabel = "NAME", description = "For example, 2027-01.")
         String name;
 
+        /** The default is a box's own default upload rate, so no box that keeps to that is ever held. */
         @Option(
                 names = "--ceiling-mbps",
                 paramLabel = "MBPS",
                 description = "Pays no box for more than this rate over the whole period. Default: ${DEFAULT-VALUE}.")
-        BigDecimal ceilingMbps = BigDecimal.valueOf(Ceiling.DEFAULT_MBPS);
-
-        @Option(
-                names = "--household-mbps",
-                paramLabel = "MBPS",
-                description =
-                        "Flags a home that fetched more than this rate over the whole period. Default: ${DEFAULT-VALUE}.")
-        BigDecimal householdMbps = BigDecimal.valueOf(Ceiling.DEFAULT_HOUSEHOLD_MBPS);
+        BigDecimal ceilingMbps = BigDecimal.valueOf(20);
 
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
@@ -116,11 +174,7 @@ final class LedgerTasks {
             if (Mbps.toBytesPerS(ceilingMbps) == 0) {
                 throw new BadInput("--ceiling-mbps must be above 0, or the period would pay nothing");
             }
-            Options.requireWithin("--household-mbps", householdMbps, 0, Mbps.MAX);
-            if (Mbps.toBytesPerS(householdMbps) == 0) {
-                throw new BadInput("--household-mbps must be above 0, or every home would be flagged");
-            }
-            payouts(ledger).close(name, new Ceiling(Mbps.toBytesPerS(ceilingMbps), Mbps.toBytesPerS(householdMbps)));
+            payouts(ledger).close(name, new Ceiling(Mbps.toBytesPerS(ceilingMbps)));
             out.println("Period " + name + " is closed.");
         }
     }

@@ -3,10 +3,10 @@ package hearthcast.server.cli;
 import hearthcast.BadInput;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.publish.Destination;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
-import hearthcast.server.publish.ondemand.EditionUpload.Result;
-import hearthcast.server.publish.ondemand.Stamps;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.EditionUpload.Result;
+import hearthcast.server.publish.Stamps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class LibraryUpload {
     private final Map<String, @Nullable String> groupStamps = new HashMap<>();
     private int groupSegments;
 
-    /** {@code report} hears what became of each title, and its top documents. */
+    /** {@code report} hears what became of each title, and its top manifests. */
     public LibraryUpload(
             Destination destination, EditionUpload upload, Stamps stamps, BiConsumer<Result, List<String>> report) {
         this.destination = destination;

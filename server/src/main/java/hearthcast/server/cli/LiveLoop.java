@@ -1,8 +1,8 @@
 package hearthcast.server.cli;
 
-import hearthcast.server.publish.live.LiveChannel;
-import hearthcast.server.publish.live.LiveChannel.Catalogue;
-import hearthcast.server.publish.live.LiveChannel.State;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.Catalogue;
+import hearthcast.server.publish.LiveChannel.State;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

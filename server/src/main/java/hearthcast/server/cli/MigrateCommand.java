@@ -1,10 +1,10 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.daemon.cli.Options;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.migrate.Migration;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package hearthcast.server.cli;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Rollout;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package hearthcast.server.cli;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.cli.Signals;
 import hearthcast.daemon.cli.Options;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.origin.OriginProcess;
-import hearthcast.server.publish.ondemand.InPlaceFiles;
+import hearthcast.server.publish.InPlaceFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.concurrent.Callable;

@@ -1,6 +1,6 @@
 package hearthcast.server.cli;
 
-import hearthcast.server.publish.ondemand.EditionUpload;
+import hearthcast.server.publish.EditionUpload;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;

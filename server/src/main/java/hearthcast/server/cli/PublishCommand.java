@@ -1,22 +1,21 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.cli.Signals;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.publish.ClusterDestination;
 import hearthcast.server.publish.Destination;
-import hearthcast.server.publish.live.LiveChannel;
-import hearthcast.server.publish.live.LiveStream;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
-import hearthcast.server.publish.ondemand.EditionUpload.Result;
-import hearthcast.server.publish.ondemand.Preheat;
-import hearthcast.server.publish.ondemand.Stamps;
-import hearthcast.server.publish.read.Library;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.EditionUpload.Result;
+import hearthcast.server.publish.Library;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveStream;
+import hearthcast.server.publish.Preheat;
+import hearthcast.server.publish.Stamps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -74,17 +73,6 @@ public final class PublishCommand extends OperatorCommand {
             description = "Gives up waiting for that. Default: ${DEFAULT-VALUE}.")
     int preheatTimeoutS = 3600;
 
-    @Option(
-            names = "--release-at",
-            paramLabel = "TIME",
-            description = "Lets boxes copy it, encrypted, but nobody play it before a time such as "
-                    + PremiereCommand.TIME_EXAMPLE + ".")
-    @Nullable
-    String releaseAt;
-
-    @Option(names = "--hold", description = "The same until `hearthcast premiere` releases it.")
-    boolean hold;
-
     @Option(names = "--live", description = "Follows a growing playlist until it ends.")
     boolean live;
 
@@ -135,8 +123,6 @@ public final class PublishCommand extends OperatorCommand {
     @Mixin
     SourceOptions source = new SourceOptions();
 
-    private Embargo embargo = Embargo.NONE;
-
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
         checkOptions();
@@ -159,7 +145,6 @@ public final class PublishCommand extends OperatorCommand {
                     return INCOMPLETE;
                 }
             }
-            tellOfEmbargoes(control, titles);
             if (preheat) {
                 Preheat.await(
                         cluster,
@@ -169,19 +154,6 @@ public final class PublishCommand extends OperatorCommand {
                         new ProgressLines(err(), Duration.ofSeconds(2)));
             }
             return status;
-        }
-    }
-
-    /** A title that was unchanged has yet to be given the time that was asked for. */
-    private void tellOfEmbargoes(ControlClient control, List<Title> titles) throws IOException {
-        for (Title title : titles) {
-            Embargo wanted = embargo.isHeld() ? embargo : title.embargo();
-            if (!wanted.equals(title.embargo())) {
-                control.release(title.name(), wanted.untilMs());
-            }
-            if (wanted.isHeld()) {
-                err().println(title.name() + " is " + PremiereCommand.describe(wanted) + ".");
-            }
         }
     }
 
@@ -211,11 +183,6 @@ public final class PublishCommand extends OperatorCommand {
         if (inPlace && (live || standby)) {
             throw new BadInput(
                     "--in-place is for on-demand titles: a live segment is copied before its encoder deletes it");
-        }
-        embargo = PremiereCommand.embargo("--release-at", releaseAt, hold);
-        if (embargo.isHeld() && (live || standby)) {
-            throw new BadInput(
-                    "--release-at and --hold are for on-demand titles: a channel is played as it is published");
         }
         if (name != null) {
             checkName(name);
@@ -278,7 +245,7 @@ public final class PublishCommand extends OperatorCommand {
     }
 
     private EditionUpload upload(Destination destination, ProgressBar bar) {
-        return new EditionUpload(destination, bar, inPlace, oneCopy).under(embargo);
+        return new EditionUpload(destination, bar, inPlace, oneCopy);
     }
 
     private void report(Result result, List<String> entries) {

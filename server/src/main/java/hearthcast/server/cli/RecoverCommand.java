@@ -1,11 +1,11 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,8 +37,5 @@ public final class RecoverCommand implements Runnable {
         Server server = cluster.spec().server(role, "", options.index);
         Replica.recover(Replicas.dir(options.dataPath(cluster, server)));
         command.commandLine().getOut().println(server.name() + " may go on; watch it with `hearthcast status`.");
-        if (role == Role.CONTROL) {
-            command.commandLine().getOut().println(PremiereCommand.AFTER_LOSS);
-        }
     }
 }

@@ -1,11 +1,11 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.Role;
 import hearthcast.daemon.cli.Options;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.ledger.Restore;
 import java.io.IOException;
@@ -136,9 +136,7 @@ abstract class RestoreCommand implements Runnable {
 
         @Override
         List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException {
-            List<Path> earlier = ControlBackup.restore(file, opened, dataDirs);
-            command.commandLine().getOut().println(PremiereCommand.AFTER_LOSS);
-            return earlier;
+            return ControlBackup.restore(file, opened, dataDirs);
         }
     }
 }

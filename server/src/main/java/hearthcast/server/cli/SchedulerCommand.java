@@ -1,9 +1,9 @@
 package hearthcast.server.cli;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.cli.Signals;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.scheduler.SchedulerProcess;
 import hearthcast.server.scheduler.Wiring;
 import java.io.IOException;

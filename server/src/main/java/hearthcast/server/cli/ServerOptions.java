@@ -1,9 +1,9 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

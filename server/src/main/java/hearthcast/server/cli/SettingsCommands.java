@@ -4,6 +4,8 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
@@ -16,8 +18,6 @@ import hearthcast.common.io.Mbps;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.cli.Options;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.origin.OnlyCopies;
 import java.io.IOException;
@@ -124,7 +124,7 @@ public final class SettingsCommands {
             List<Server> retired = was.originsRetiredBy(spec);
             if (!retired.isEmpty()) {
                 ClusterFile.requireEntries(cluster.specFile(), retired);
-                try (AdminClient client = cluster.asOperator()) {
+                try (AdminClient client = AdminClient.operator(cluster)) {
                     OnlyCopies.requireNoneAt(retired, listing, client);
                 }
             }
@@ -150,7 +150,7 @@ public final class SettingsCommands {
                 throws IOException, InterruptedException {
             int status = settle(control, change);
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
-            try (AdminClient client = cluster.asOperator()) {
+            try (AdminClient client = AdminClient.operator(cluster)) {
                 while (status == DONE) {
                     ServerSettings settings = control.listing().settings();
                     List<Server> waiting =
@@ -291,8 +291,8 @@ public final class SettingsCommands {
                 String own = url.replace(EACH_TITLE, Uris.encodePath(name));
                 urls.put(name, url.equals(OFF) ? "" : FallbackUrl.parse(own).text());
             }
-            if (!url.equals(OFF) && !new FallbackUrl(url).namesDocument()) {
-                TopDocuments.complete(urls, listing, cluster);
+            if (!url.equals(OFF) && !new FallbackUrl(url).namesManifest()) {
+                TopManifests.complete(urls, listing, cluster);
             }
             control.fallbacks(urls);
             return "The fallback of %s is %s.".formatted(title != null ? title : names.size() + " titles", url);
@@ -328,7 +328,7 @@ public final class SettingsCommands {
                             .filter(other -> !other.equals(scheduler)
                                     && !settings.drained().contains(other.name()))
                             .toList();
-            try (AdminClient client = cluster.asOperator()) {
+            try (AdminClient client = AdminClient.operator(cluster)) {
                 // Control itself refuses where there are no others.
                 if (!others.isEmpty() && !isAnyAtWork(client, others)) {
                     warn("nothing could take over from " + scheduler.name() + "; first start or mend " + names(others));

@@ -1,9 +1,9 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.origin.OriginClient;
 import hearthcast.server.source.SourceAccess;

@@ -1,11 +1,11 @@
 package hearthcast.server.cli;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.Sha256;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.publish.read.Input;
-import hearthcast.server.publish.read.Input.Flag;
-import hearthcast.server.publish.read.Input.Keys;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.Input.Flag;
+import hearthcast.server.publish.Input.Keys;
 import hearthcast.server.source.SourceAccess;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,7 +108,7 @@ final class SourceOptions {
     @Option(names = "--stored-opening", description = "A live MPD's first period has files older than its start.")
     boolean storedOpening;
 
-    Input input(List<String> documents, ClusterDir cluster) {
+    Input input(List<String> manifests, ClusterDir cluster) {
         if (copyKeys && leaveKeys) {
             throw new BadInput("--copy-keys goes without --leave-keys");
         }
@@ -124,8 +124,8 @@ final class SourceOptions {
                 Flag.STORED_OPENING,
                 storedOpening);
         return new Input(
-                documents,
-                SourceAccess.of(Input.url(documents.getFirst()), hosts, headers.all(), HeaderOptions.text(authorities)),
+                manifests,
+                SourceAccess.of(Input.url(manifests.getFirst()), hosts, headers.all(), HeaderOptions.text(authorities)),
                 copyKeys ? Keys.ALL : leaveKeys ? Keys.LOCAL_FILES : Keys.OPEN_FILES,
                 flags.keySet().stream().filter(flags::get).collect(Collectors.toSet()),
                 linkHosts.stream().map(SourceAccess::parseHost).toList(),

@@ -3,18 +3,17 @@ package hearthcast.server.cli;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Sites;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Mbps;
-import hearthcast.core.catalog.Title;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.Sites;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.FleetHealth;
 import hearthcast.server.control.Rollout;
@@ -34,7 +33,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "status",
         description =
-                "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory, boxes carry what viewers ask for, no live title is frozen, and no release time awaits your word.")
+                "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory, boxes carry what viewers ask for, and no live title is frozen.")
 public final class StatusCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -43,7 +42,7 @@ public final class StatusCommand extends OperatorCommand {
 
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException {
-        try (AdminClient client = cluster.asOperator()) {
+        try (AdminClient client = AdminClient.operator(cluster)) {
             ClusterSpec spec = cluster.spec();
             ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, spec.servers(), TIMEOUT);
             if (survey.answers().isEmpty()) {
@@ -77,13 +76,7 @@ public final class StatusCommand extends OperatorCommand {
                     spec.origins().stream().filter(answering::contains).toList();
             List<Frozen> frozen = StalledChannels.ask(client, origins, spec.origins(), TIMEOUT);
             frozen.forEach(channel -> say(channel.sentence()));
-            List<Title> suspended = listing == null
-                    ? List.of()
-                    : listing.titles().stream()
-                            .filter(title -> title.embargo().isSuspended())
-                            .toList();
-            suspended.forEach(title -> say(title.name() + " is " + PremiereCommand.describe(title.embargo()) + "."));
-            return frozen.isEmpty() && suspended.isEmpty() && carrying ? status : INCOMPLETE;
+            return frozen.isEmpty() && carrying ? status : INCOMPLETE;
         }
     }
 
@@ -118,7 +111,7 @@ public final class StatusCommand extends OperatorCommand {
                 .formatted(
                         settings.keys().epoch(),
                         settings.keys().masters().size(),
-                        settings.keys().revokedByOperator().count()));
+                        settings.keys().revoked().size()));
         for (KeyKind kind : KeyKind.values()) {
             if (trust.accepted(kind).size() > 1) {
                 say("             %s is in use; also accepted: %s"

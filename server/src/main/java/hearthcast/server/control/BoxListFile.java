@@ -32,7 +32,7 @@ public final class BoxListFile {
         }
         if (boxes.size() > SettingsRules.MAX_REVOKED) {
             throw new BadInput(file + " names " + boxes.size() + " boxes, and no more than " + SettingsRules.MAX_REVOKED
-                    + " can be revoked, or named in one entry");
+                    + " can be revoked");
         }
         checkNotRounded(file, boxes);
         return List.copyOf(boxes);

@@ -4,11 +4,9 @@ import hearthcast.BadInput;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Publication;
 import hearthcast.client.hls.FallbackUrl;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.protocol.auth.Key;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +16,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The catalogue's rules. A command is checked in full before it changes anything. The apply thread owns it. */
 final class CatalogRules {
@@ -59,11 +55,7 @@ final class CatalogRules {
     private Map<Integer, CatalogPage> pages;
     private int nextId;
 
-    /** The keys of the titles that are held, by id. They are in snapshots and backups, and in no directory. */
-    private final SortedMap<Integer, Key> heldKeys;
-
-    CatalogRules(Map<Integer, CatalogPage> pages, int nextId, Map<Integer, Key> heldKeys) {
-        this.heldKeys = new TreeMap<>(heldKeys);
+    CatalogRules(Map<Integer, CatalogPage> pages, int nextId) {
         this.pages = Map.copyOf(pages);
         this.nextId = nextId;
         pages.values().forEach(page -> page.titles().values().forEach(title -> named.put(title.name(), title)));
@@ -72,10 +64,6 @@ final class CatalogRules {
     /** Immutable. */
     Map<Integer, CatalogPage> pages() {
         return pages;
-    }
-
-    Map<Integer, Key> heldKeys() {
-        return Map.copyOf(heldKeys);
     }
 
     int nextId() {
@@ -94,34 +82,25 @@ final class CatalogRules {
             case Command.Begin begin ->
                 first = begin(new Publication(begin.name(), begin.fingerprint(), begin.inPlace(), nowMs)
                         .withNonce(begin.nonce()));
-            case Command.Publish(Title title, var _) -> publish(inTheClear(title), nowMs);
-            case Command.PublishHeld(Title title, Key key) -> publishHeld(title, key, nowMs);
-            case Command.Release(String name, long atMs) -> release(published(name), atMs, nowMs);
-            case Command.ReleaseDue() -> heldUntil(nowMs).forEach(title -> release(title, nowMs, nowMs));
-            case Command.StandBy(int edition) -> countStandbys(edition, 1, nowMs);
+            case Command.Publish(Title title, var _) -> publish(title, nowMs);
+            case Command.StandBy(int edition) -> countStandby(edition, nowMs);
             case Command.Discard(List<Integer> ids) ->
                 eraseUnlisted(ids, id -> !page(id).withdrawn().containsKey(id));
             case Command.Expire(List<Integer> ids) -> eraseUnlisted(ids, this::isReplaced);
             case Command.Erase(List<Integer> ids) -> eraseUnlisted(ids, _ -> true);
-            case Command.Load(List<Title> titles) ->
-                commit(titles.stream().map(this::inTheClear).toList(), SegmentKey.MAX_TITLES);
+            case Command.Load(List<Title> titles) -> commit(titles, SegmentKey.MAX_TITLES);
             case Command.Unpublish(String name) -> unpublish(published(name));
             case Command.Purge(String name) -> purge(name);
             case Command.SetPopularity(Map<String, Double> shares) -> setPopularity(shares);
             case Command.SetFallbacks(Map<String, String> urls) -> setFallbacks(urls);
         }
-        keepEdits();
-        return first;
-    }
-
-    private void keepEdits() {
         if (!edits.isEmpty()) {
             Map<Integer, CatalogPage> next = new HashMap<>(pages);
             edits.forEach((number, edit) -> next.put(number, edit.toPage()));
             edits.clear();
             pages = Map.copyOf(next);
-            heldKeys.keySet().removeIf(id -> !isHeld(page(id).titles().get(id)));
         }
+        return first;
     }
 
     private void catchUp(int number, CatalogPage theirs) {
@@ -169,8 +148,6 @@ final class CatalogRules {
             Title old = named.get(title.name());
             if (old != null && old.isSameEdition(title) && old.live()) {
                 put(inherit(old, withAudience(title, 0, 0)));
-            } else if (old != null && old.isSameEdition(title) && isHeld(old)) {
-                put(old.withEmbargo(title.embargo().suspended()));
             }
         }
     }
@@ -223,57 +200,6 @@ final class CatalogRules {
         draftsOf(title.name()).headMap(title.id()).keySet().forEach(this::erase);
     }
 
-    /** A publisher that knows of no embargo must not end one. */
-    private Title inTheClear(Title title) {
-        require(!title.embargo().isEncrypted(), "'" + title.name() + "' has an embargo and no key");
-        require(
-                !isHeld(named.get(title.name())),
-                "'" + title.name() + "' awaits its release; run `hearthcast premiere` or `hearthcast unpublish` first");
-        return title;
-    }
-
-    private void publishHeld(Title title, Key key, long nowMs) {
-        require(
-                isHeld(title) && !title.live() && !title.nonce().isNone() && !key.equals(Key.ZERO),
-                "'" + title.name() + "' cannot be held");
-        checkMayHold(named.get(title.name()));
-        publish(title, nowMs);
-        heldKeys.putIfAbsent(title.id(), key);
-    }
-
-    /** Refuses to put an edition that nobody can play in the place of one that people can. */
-    static void checkMayHold(@Nullable Title current) {
-        if (current != null && !isHeld(current)) {
-            throw new BadInput(
-                    "'" + current.name() + "' can be played already, and holding it would take it off the air;"
-                            + " use another name, or run `hearthcast unpublish` first");
-        }
-    }
-
-    private void release(Title title, long atMs, long nowMs) {
-        Key key = heldKeys.get(title.id());
-        if (!isHeld(title)) {
-            require(atMs <= nowMs, "'" + title.name() + "' can be played already, which only `unpublish` can stop");
-        } else if (key == null) {
-            throw new BadInput("control has been restored from before '" + title.name()
-                    + "' was published, and lacks its key; publish it again");
-        } else {
-            put(title.withEmbargo(atMs <= nowMs ? new Embargo(nowMs, key) : Embargo.until(atMs)));
-        }
-    }
-
-    /** The titles that it has the keys of, and is to release by then. */
-    List<Title> heldUntil(long atMs) {
-        return heldKeys.keySet().stream()
-                .flatMap(id -> Stream.ofNullable(page(id).titles().get(id)))
-                .filter(title -> title.embargo().untilMs() <= atMs)
-                .toList();
-    }
-
-    private static boolean isHeld(@Nullable Title title) {
-        return title != null && title.embargo().isHeld();
-    }
-
     private void commit(List<Title> titles, int idLimit) {
         Set<String> names = new HashSet<>();
         Set<Integer> ids = new HashSet<>();
@@ -309,29 +235,14 @@ final class CatalogRules {
         require(sameName == null || sameName.id() <= title.id(), "'" + title.name() + "' has a newer edition");
     }
 
-    /** No server can vouch for a time, since an old disk looks like one that missed nothing. */
-    void suspendReleases() {
-        heldUntil(Embargo.UNTIL_TOLD)
-                .forEach(title -> put(title.withEmbargo(title.embargo().suspended())));
-        keepEdits();
-    }
-
-    /** A restore may have lost the count. */
-    void doubtStandbys(long nowMs) {
-        named.values().stream()
-                .filter(Title::live)
-                .forEach(title -> countStandbys(title.id(), Publication.UNCOUNTED, nowMs));
-        keepEdits();
-    }
-
-    private void countStandbys(int edition, int more, long nowMs) {
+    private void countStandby(int edition, long nowMs) {
         Title title = page(edition).titles().get(edition);
         if (title == null) {
             throw new BadInput("title id " + edition + " has been unpublished or replaced");
         }
         Publication loaded = new Publication(title.name(), "", false, nowMs);
         Map<Integer, Publication> publications = edit(edition).publications;
-        publications.put(edition, publications.getOrDefault(edition, loaded).withMoreStandbys(more));
+        publications.put(edition, publications.getOrDefault(edition, loaded).withAnotherStandby());
     }
 
     /** Also true once it is listed, since the answer may have been lost. */
@@ -372,11 +283,7 @@ final class CatalogRules {
                 "'" + name + "' has an impossible audience");
         for (Track track : tracks) {
             require(
-                    track.kbps() >= 0
-                            && track.segmentBytes() >= 0
-                            && track.segmentMs() >= 0
-                            && track.segments() >= 0
-                            && track.partMs() >= 0,
+                    track.kbps() >= 0 && track.segmentBytes() >= 0 && track.segmentMs() >= 0 && track.segments() >= 0,
                     "'" + name + "' has a track with a negative size");
             int lower = track.lower();
             for (int steps = 0;

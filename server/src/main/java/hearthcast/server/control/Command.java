@@ -11,7 +11,6 @@ import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
-import hearthcast.protocol.auth.DeviceId;
 import hearthcast.protocol.auth.Key;
 import java.util.List;
 import java.util.Map;
@@ -38,30 +37,6 @@ sealed interface Command {
         }
     }
 
-    /** Accepts devices' tokens under this key, and takes so many numbers for new ones, from {@code least} on. */
-    record NumberDevices(String key, boolean replacesKey, int least, int count) implements Command {
-        public NumberDevices {
-            CatalogRules.require(key.matches("[0-9a-f]{64}"), "that is no key for tokens");
-        }
-    }
-
-    /** Gives each device its next id and ends its last, unless the key that its token was checked with has been replaced. */
-    record EnrolDevices(List<Device> devices, int ledgerGroups, String key) implements Command {
-        record Device(int number, int region) {
-            Device {
-                CatalogRules.require(number >= 0 && number < DeviceId.MOST_DEVICES, "that is no device's number");
-            }
-        }
-
-        public EnrolDevices {
-            devices = List.copyOf(devices);
-        }
-    }
-
-    /** Keeps a piece of a table of ISPs, for a {@link SetIsps} to name. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record StageIsps(byte[] piece) implements Command {}
-
     /** Changes nothing, and so tells the version in force. */
     record Barrier() implements Command {}
 
@@ -81,7 +56,7 @@ sealed interface Command {
     record KeepPlayable(List<Title> titles) implements OfRecall, OfCatalog {}
 
     /**
-     * What changes under one title id, from that directory: fallbacks by name, and titles that are live or held here.
+     * What changes under one title id, from that directory: fallbacks by name, and titles that are live here.
      *
      * @param since what has been set here from this version on is left alone
      */
@@ -141,15 +116,6 @@ sealed interface Command {
             this(title, Optional.empty());
         }
     }
-
-    /** Lists a title that is under an embargo, and keeps its key out of the directory. */
-    record PublishHeld(Title title, Key key) implements OfCatalog {}
-
-    /** Moves the end of a title's embargo. It is released at once if that is no later than this command. */
-    record Release(String name, long atMs) implements OfCatalog {}
-
-    /** Releases the titles whose time has come by this command's. */
-    record ReleaseDue() implements OfCatalog {}
 
     /** Counts a publisher that may take this live edition over from now on, with no further word to control. */
     record StandBy(int edition) implements OfCatalog {}
@@ -228,13 +194,6 @@ sealed interface Command {
     record ShareCapWithDirectory() implements OfSettings {}
 
     record SetPeerUpload(boolean on) implements OfSettings {}
-
-    /** Puts the table of ISPs into force whose pieces have these hashes. */
-    record SetIsps(List<String> hashes) implements OfSettings {
-        public SetIsps {
-            hashes = List.copyOf(hashes);
-        }
-    }
 
     record LeaveOut(int ppm) implements OfSettings {}
 

@@ -1,12 +1,12 @@
 package hearthcast.server.control;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.server.bootstrap.Refounding;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

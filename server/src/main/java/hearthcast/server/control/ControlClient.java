@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -16,11 +17,8 @@ import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.isp.IspTable;
 import hearthcast.protocol.auth.Key;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySupply;
-import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -90,18 +88,13 @@ public final class ControlClient implements AutoCloseable {
     ControlClient(ClusterDir cluster, Duration patience, Duration callTimeout) {
         this.controls = cluster.spec().controls();
         this.patience = patience;
-        this.client = cluster.asOperator().withTimeout(callTimeout);
+        this.client = AdminClient.operator(cluster).withTimeout(callTimeout);
         this.fetcher = new DirectoryFetcher(client, cluster.trust());
     }
 
     /** Refuses a name that {@link #commit} would refuse, before any work has been done for it. */
     public static void checkTitleName(String name) {
         CatalogRules.checkName(name);
-    }
-
-    /** Likewise refuses what {@link #commitHeld} would, given the edition that the name leads to. */
-    public static void checkMayHold(@Nullable Title current) {
-        CatalogRules.checkMayHold(current);
     }
 
     /** The replica that leads now, from one quick question to each. */
@@ -145,21 +138,6 @@ public final class ControlClient implements AutoCloseable {
     /** The same, unless the name's edition is no longer as its publisher knew it. */
     public long commit(Title title, Predecessor after) throws IOException {
         return change(new Command.Publish(title, Optional.of(after)));
-    }
-
-    /** The same for a title under an embargo. Control keeps the key to itself until the release. */
-    public long commitHeld(Title title, Key key) throws IOException {
-        return change(new Command.PublishHeld(title, key));
-    }
-
-    /** The key of a title that is held, or else {@link Key#ZERO}. */
-    public Key heldKey(int title) throws IOException {
-        return atLeader(control -> client.get(control, ControlServer.HELD_KEY + "?title=" + title, Key.class));
-    }
-
-    /** Has a title that is held released at this time, or at once if that has come. */
-    public long release(String name, long atMs) throws IOException {
-        return change(new Command.Release(name, atMs));
     }
 
     /** Counts a publisher that may take this live edition over from now on. */
@@ -214,23 +192,6 @@ public final class ControlClient implements AutoCloseable {
         return inBatches(urls, Command.SetFallbacks::new);
     }
 
-    /** Replaces the table of ISPs. The earlier one stays in force until this is all there. */
-    public long setIsps(IspTable table) throws IOException {
-        List<byte[]> pieces = IspPieces.pack(table);
-        for (byte[] piece : pieces) {
-            var _ = send(new Command.StageIsps(piece));
-        }
-        return change(new Command.SetIsps(pieces.stream().map(Sha256::hex).toList()));
-    }
-
-    public IspTable isps() throws IOException {
-        List<byte[]> pieces = new ArrayList<>();
-        for (String hash : listing().settings().isps()) {
-            pieces.add(atLeader(control -> IspPieces.fetch(client, control.adminUri(), hash)));
-        }
-        return IspPieces.unpack(pieces);
-    }
-
     public long leaveOut(int homesPpm) throws IOException {
         return change(new Command.LeaveOut(homesPpm));
     }
@@ -255,12 +216,6 @@ public final class ControlClient implements AutoCloseable {
 
     public long drain(Server scheduler, boolean on) throws IOException {
         return change(new Command.Drain(scheduler.name(), on));
-    }
-
-    /** Has control accept devices' tokens under this key, and returns the first of so many new numbers for them. */
-    public int numberDevices(String key, boolean replacesKey, int least, int count) throws IOException {
-        return (int)
-                send(new Command.NumberDevices(key, replacesKey, least, count)).value();
     }
 
     public long revoke(long home) throws IOException {

@@ -1,6 +1,8 @@
 package hearthcast.server.control;
 
 import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
@@ -16,9 +18,7 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySupply;
-import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -37,7 +37,6 @@ public final class ControlServer implements AutoCloseable {
     static final String COMMAND = "/control/command";
     static final String VERSION = "/control/version";
     static final String RESUME = "/control/resume";
-    static final String HELD_KEY = "/control/held-key";
     static final String DOUBTED = "/control/doubted";
     static final String BACKUP = "/control/backup";
 
@@ -91,7 +90,7 @@ public final class ControlServer implements AutoCloseable {
         this.cluster = cluster;
         cluster.trust().keepIn(dataDir);
         var _ = cluster.directorySigningKey();
-        admin = resources.add(cluster.startAdmin(me));
+        admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
         homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null));
@@ -101,9 +100,8 @@ public final class ControlServer implements AutoCloseable {
         log = new ControlLog(started, state);
         supply = new DirectorySupply(cluster.trust(), this::isInForce);
         lookups = new Lookups(log);
-        ids = resources.add(new IdQueue(log, cluster.asServer()));
+        ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
-        resources.add(new Releaser(log, state, () -> listing));
         recall = resources.add(new Recall(cluster, log));
     }
 
@@ -114,17 +112,10 @@ public final class ControlServer implements AutoCloseable {
     /** Returns at once, and joins the other replicas in the background. See {@link Replicas#config} for the peers. */
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers)
             throws IOException {
-        return start(cluster, index, dataDir, peers, EnrolmentLimits.PER_ADDRESS);
-    }
-
-    /** The same, enrolling so many homes a day from one address with the shared token. */
-    public static ControlServer start(
-            ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, int enrolmentsPerAddress)
-            throws IOException {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
         ControlServer server =
                 Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers));
-        server.serve(new EnrolmentLimits(enrolmentsPerAddress, System::nanoTime));
+        server.serve();
         server.signer.start();
         server.reconciler.start();
         return server;
@@ -142,7 +133,7 @@ public final class ControlServer implements AutoCloseable {
         resources.close();
     }
 
-    private void serve(EnrolmentLimits limits) {
+    private void serve() {
         admin.watch(replica::health);
         admin.health("names", () -> {
             Listing now = listing;
@@ -165,23 +156,14 @@ public final class ControlServer implements AutoCloseable {
                 .serve(admin);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
         admin.route("GET", DOUBTED, Access.ADMIN, 0, this::doubted);
-        admin.route("GET", HELD_KEY, Access.ADMIN, 0, this::heldKey);
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
         admin.route("POST", RESUME, Access.ADMIN, 0, this::resume);
         supply.serveServers(admin);
-        IspPieces.serve(admin, hash -> state.isps().pieces().get(hash));
-        admin.health("isps", () -> {
-            ControlState.View now = state.view();
-            return now == null || state.isps().lacking(now.settings().isps()).isEmpty()
-                    ? null
-                    : "the table of ISPs is newer than the backup, and no scheduler has it; run `hearthcast isps load`";
-        });
         supply.serveHomes(homes);
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), state.isps(), () -> view().settings(), state::devices, limits)
-                .serve(homes, admin.metrics());
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings()).serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }
@@ -213,11 +195,6 @@ public final class ControlServer implements AutoCloseable {
         }
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             lookups.prepare(view.settings(), spec);
-        }
-        if (command instanceof Command.SetIsps(List<String> hashes)
-                && state.isps().lacking(hashes).isEmpty()) {
-            // One that schedulers could not read would keep every later change from them.
-            var _ = state.isps().table(hashes);
         }
         if (command instanceof Command.PrepareEpoch) {
             var _ = recall.stillUnheard(view);
@@ -266,12 +243,6 @@ public final class ControlServer implements AutoCloseable {
                 .max()
                 .orElse(0);
         return AdminReply.json(log.read(() -> state.losses().mayHavePurged(title, since)));
-    }
-
-    private AdminReply heldKey(AdminRequest request) throws IOException, InterruptedException {
-        int title = Math.clamp(request.number("title"), -1, Integer.MAX_VALUE);
-        view();
-        return AdminReply.json(log.read(() -> state.heldKey(title)));
     }
 
     private AdminReply backup() throws IOException, InterruptedException {
@@ -367,7 +338,6 @@ public final class ControlServer implements AutoCloseable {
         } else if (view.settings().cap().directory().isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.ShareCapWithDirectory());
         } else {
-            recall.fetchIsps(view);
             lookups.refresh(view.settings());
             recall.awaitUnheard(view);
         }

@@ -10,7 +10,6 @@ import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
-import hearthcast.protocol.auth.Key;
 import hearthcast.raft.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,7 +27,7 @@ import tools.jackson.core.JacksonException;
 /** What control replicates. Any thread may read its {@link #view}. */
 final class ControlState implements StateMachine {
     private static final int IMAGE_FORMAT = 1;
-    static final String STARTING = "control is still starting";
+    private static final String STARTING = "control is still starting";
     private static final int REMEMBERED_OUTCOMES = 4_096;
 
     /** Catching up skips so many versions, so that no server which was not heard has the same one with other content. */
@@ -44,34 +43,13 @@ final class ControlState implements StateMachine {
             int nextTitle,
             long nextSerial,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, byte[]> enrolled,
-
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            Map<String, byte[]> ispPieces,
-
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            Map<Integer, Key> heldKeys,
-
             List<Outcome> outcomes,
             long backedUpMs,
 
             @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            Optional<Losses> losses,
-
-            @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            Optional<Devices.Stored> devices) {
+            Optional<Losses> losses) {
         Image with(View changed, int titleId) {
-            return new Image(
-                    format,
-                    changed,
-                    titleId,
-                    nextSerial,
-                    enrolled,
-                    ispPieces,
-                    heldKeys,
-                    outcomes,
-                    backedUpMs,
-                    losses,
-                    devices);
+            return new Image(format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs, losses);
         }
 
         Image with(List<Outcome> remembered, Losses known) {
@@ -81,22 +59,17 @@ final class ControlState implements StateMachine {
                     nextTitle,
                     nextSerial,
                     enrolled,
-                    ispPieces,
-                    heldKeys,
                     remembered,
                     backedUpMs,
-                    Optional.of(known).filter(some -> !some.equals(Losses.NONE)),
-                    devices);
+                    Optional.of(known).filter(some -> !some.equals(Losses.NONE)));
         }
     }
 
     private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
     private final Runnable onChange;
-    private final IspStore isps = new IspStore();
     private volatile @Nullable View view;
-    private CatalogRules titles = new CatalogRules(Map.of(), 0, Map.of());
+    private CatalogRules titles = new CatalogRules(Map.of(), 0);
     private Enrolled enrolled = new Enrolled();
-    private volatile Devices devices = new Devices(Devices.Stored.NONE);
     private volatile @Nullable Image backup;
     private volatile Losses losses = Losses.NONE;
 
@@ -123,14 +96,6 @@ final class ControlState implements StateMachine {
         return backup;
     }
 
-    Devices devices() {
-        return devices;
-    }
-
-    IspStore isps() {
-        return isps;
-    }
-
     Losses losses() {
         return losses;
     }
@@ -138,16 +103,6 @@ final class ControlState implements StateMachine {
     /** Call on the apply thread. */
     int nextTitle() {
         return titles.nextId();
-    }
-
-    /** That of a title which is held, or else {@link Key#ZERO}. Call on the apply thread. */
-    Key heldKey(int title) {
-        return titles.heldKeys().getOrDefault(title, Key.ZERO);
-    }
-
-    /** Call on the apply thread. */
-    boolean isReleaseDue(long nowMs) {
-        return !titles.heldUntil(nowMs).isEmpty();
     }
 
     /** Null until the cluster has been founded. */
@@ -195,10 +150,8 @@ final class ControlState implements StateMachine {
     public void restore(InputStream in) throws IOException {
         byte[] json = in.readAllBytes();
         outcomes.clear();
-        isps.restore(Map.of());
-        titles = new CatalogRules(Map.of(), 0, Map.of());
+        titles = new CatalogRules(Map.of(), 0);
         enrolled = new Enrolled();
-        devices = new Devices(Devices.Stored.NONE);
         view = null;
         backup = null;
         losses = Losses.NONE;
@@ -224,10 +177,8 @@ final class ControlState implements StateMachine {
             backup = image;
             return;
         }
-        titles = new CatalogRules(image.view.pages, image.nextTitle, image.heldKeys);
-        isps.restore(image.ispPieces);
+        titles = new CatalogRules(image.view.pages, image.nextTitle);
         enrolled = new Enrolled(image.nextSerial, image.enrolled);
-        devices = new Devices(image.devices.orElse(Devices.Stored.NONE));
         view = image.view;
         backup = null;
         onChange.run();
@@ -240,12 +191,9 @@ final class ControlState implements StateMachine {
                 titles.nextId(),
                 enrolled.nextSerial(),
                 enrolled.marks(),
-                isps.pieces(),
-                titles.heldKeys(),
                 List.of(),
                 backedUpMs,
-                Optional.empty(),
-                Optional.of(devices.stored()).filter(some -> !some.equals(Devices.Stored.NONE)));
+                Optional.empty());
     }
 
     /** Versions follow the calendar as well as rising by themselves, so that they stay apart if control is set back. */
@@ -264,19 +212,10 @@ final class ControlState implements StateMachine {
         try {
             ServerSettings settings = old == null ? found(entry.command(), version) : old.settings;
             if (isGuarded) {
-                new Preconditions(settings, titles, enrolled, devices, losses).check(entry.command(), version);
-            }
-            if (entry.command() instanceof Command.SetIsps(List<String> hashes)) {
-                isps.use(hashes);
+                new Preconditions(settings, titles, enrolled, losses).check(entry.command(), version);
             }
             long value = 0;
-            List<Long> ids = List.of();
-            Command given = switch (entry.command()) {
-                case Command.Revoke(long home, boolean on) -> devices.widen(List.of(home), on, settings.keys());
-                case Command.RevokeAll(List<Long> homes, boolean on) -> devices.widen(homes, on, settings.keys());
-                default -> entry.command();
-            };
-            switch (given) {
+            switch (entry.command()) {
                 case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
@@ -304,17 +243,7 @@ final class ControlState implements StateMachine {
                     }
                 }
                 case Command.EnrolAll all -> value = enrolled.addAll(all, settings);
-                case Command.NumberDevices wanted -> {
-                    value = devices.number(wanted, settings.tokenKey());
-                    settings = Gaps.noted(settings, settings.withTokenKey(wanted.key()), Set.of());
-                }
-                case Command.EnrolDevices all -> {
-                    Devices.Admitted admitted = devices.admit(all, settings);
-                    ids = admitted.ids();
-                    settings = settings.with(admitted.keys());
-                }
                 case Command.Enrol(String region) -> value = enrol(settings.spec(), region);
-                case Command.StageIsps staged -> isps.stage(staged.piece(), settings.isps());
                 case Command.OfCatalog command -> value = titles.apply(command, entry.atMs());
                 case Command.OfSettings command ->
                     settings = Gaps.noted(
@@ -322,13 +251,13 @@ final class ControlState implements StateMachine {
                             SettingsRules.apply(settings, command, version),
                             losses.unheard().isEmpty() ? Set.of() : Gaps.setBy(command));
             }
-            losses = losses.noting(given, settings, version);
+            losses = losses.noting(entry.command(), settings, version);
             if (new View(oldVersion, settings, titles.pages()).equals(old)) {
-                return new Outcome(entry.request(), oldVersion, value, "", ids);
+                return new Outcome(entry.request(), oldVersion, value, "");
             }
             view = new View(version, settings, titles.pages());
             onChange.run();
-            return new Outcome(entry.request(), version, value, "", ids);
+            return new Outcome(entry.request(), version, value, "");
         } catch (BadInput refusal) {
             return new Outcome(entry.request(), oldVersion, 0, String.valueOf(refusal.getMessage()));
         }
@@ -355,23 +284,19 @@ final class ControlState implements StateMachine {
                 losses = losses.withUnheard(at.unheard());
                 int nextTitle = Math.max(image.nextTitle, at.nextTitle());
                 Gap gap = new Gap(at.version(), at.heard(), at.changed(), nextTitle, at.nextSerial());
-                titles = new CatalogRules(was.pages, nextTitle, image.heldKeys);
-                isps.restore(image.ispPieces);
-                titles.doubtStandbys(entry.atMs());
-                titles.suspendReleases();
+                titles = new CatalogRules(was.pages, nextTitle);
                 enrolled = new Enrolled(at.nextSerial(), image.enrolled);
-                devices = new Devices(image.devices.orElse(Devices.Stored.NONE).afterLoss());
                 view = new View(
                         at.version(),
                         Gaps.opened(at.settings().resumedWithout(at.unheard(), at.version()), gap),
-                        titles.pages());
+                        was.pages);
                 backup = null;
                 onChange.run();
                 return new Outcome(entry.request(), at.version(), 0, "");
             }
             case Command.OfCatalog command
             when command instanceof Command.OfRecall -> {
-                CatalogRules known = new CatalogRules(was.pages, image.nextTitle, image.heldKeys);
+                CatalogRules known = new CatalogRules(was.pages, image.nextTitle);
                 known.apply(command, entry.atMs());
                 backup = image.with(new View(was.version, was.settings, known.pages()), known.nextId());
             }

@@ -1,11 +1,8 @@
 package hearthcast.server.control;
 
-import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.directory.ServerSettings;
-import hearthcast.protocol.auth.DeviceId;
 import hearthcast.protocol.auth.HomeId;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -46,29 +43,22 @@ final class Enrolled {
 
     /** Returns the first one's serial. */
     long addAll(Command.EnrolAll all, ServerSettings settings) {
-
+        int regions = settings.spec().regions().size();
         CatalogRules.require(
                 all.tokenHash().equals(settings.keys().enrolmentTokenHash()), "the enrolment token has been replaced");
-        requirePlaces(all.ledgerGroups(), all.regions(), settings);
+        CatalogRules.require(
+                all.ledgerGroups() > 0
+                        && all.ledgerGroups() <= settings.spec().ledgerGroups()
+                        && all.regions().stream().allMatch(region -> region >= 0 && region < regions),
+                "the cluster has no such region or ledger group");
         long first = nextSerial;
         all.regions().forEach(region -> add(all.ledgerGroups(), region));
         return first;
     }
 
-    static void requirePlaces(int ledgerGroups, List<Integer> regions, ServerSettings settings) {
-        ClusterSpec spec = settings.spec();
-        CatalogRules.require(
-                ledgerGroups > 0
-                        && ledgerGroups <= spec.ledgerGroups()
-                        && regions.stream()
-                                .allMatch(region ->
-                                        region >= 0 && region < spec.regions().size()),
-                "the cluster has no such region or ledger group");
-    }
-
     /** Returns the new home's id. */
     long add(int ledgerGroups, int region) {
-        CatalogRules.require(nextSerial < DeviceId.FIRST_SERIAL, "all serials are used");
+        CatalogRules.require(HomeId.serial(nextSerial) == nextSerial, "all serials are used");
         long serial = nextSerial++;
         long id = id(ledgerGroups, region, serial);
         marks.computeIfAbsent(serial / BLOCK, _ -> new byte[BLOCK])[(int) (serial % BLOCK)] = mark(id);
@@ -87,8 +77,8 @@ final class Enrolled {
         return (byte) (1 + (HomeId.region(id) + 97 * HomeId.ledgerGroup(id)) % 255);
     }
 
-    static <K> Map<K, byte[]> copy(Map<K, byte[]> blocks) {
-        Map<K, byte[]> copy = new HashMap<>();
+    private static Map<Long, byte[]> copy(Map<Long, byte[]> blocks) {
+        Map<Long, byte[]> copy = new HashMap<>();
         blocks.forEach((number, block) -> copy.put(number, block.clone()));
         return copy;
     }

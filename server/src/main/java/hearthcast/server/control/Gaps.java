@@ -32,7 +32,6 @@ final class Gaps {
             case Command.SetCap _ -> Set.of("cap");
             case Command.SetPeerUpload _ -> Set.of("peerUpload");
             case Command.LeaveOut _ -> Set.of("leftOutPpm");
-            case Command.SetIsps _ -> Set.of("isps");
             case Command.Drain _ -> Set.of("drained");
             default -> Set.of();
         };

@@ -2,11 +2,11 @@ package hearthcast.server.control;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +30,7 @@ final class Housekeeper implements AutoCloseable {
     private final Thread thread;
 
     Housekeeper(ClusterDir cluster, ControlLog log, Supplier<@Nullable Listing> listing) {
-        this.client = cluster.asServer();
+        this.client = AdminClient.server(cluster);
         this.log = log;
         this.listing = listing;
         thread = Thread.ofVirtual().name("control-housekeeper").start(this::keepHouse);

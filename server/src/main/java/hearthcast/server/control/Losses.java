@@ -52,9 +52,6 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
             when publish.title().live() ->
                 List.of(ladder(publish.title().name()), edition(publish.title().id()));
             case Command.Publish publish -> List.of(edition(publish.title().id()));
-            case Command.PublishHeld publish ->
-                List.of(ladder(publish.title().name()), edition(publish.title().id()));
-            case Command.Release(String name, long _) -> List.of(ladder(name));
             case Command.RevokeAll(List<Long> homes, boolean _) ->
                 homes.stream().map(Losses::revocation).toList();
             case Command.Revoke(long home, boolean _) -> List.of(revocation(home));

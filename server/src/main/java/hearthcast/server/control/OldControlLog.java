@@ -97,7 +97,7 @@ public final class OldControlLog implements StateMachine {
     /** Today's rules note when the terms of origins' leases changed, and those releases had no leases. */
     private void forgetLeaseTerms() {
         View view = state.view();
-        if (view != null && view.settings().cap().rulesVersion() != 0) {
+        if (view != null && view.settings().cap().termsVersion() != 0) {
             CapSplit cap = view.settings().cap();
             setCap(view, new CapSplit(cap.bytesPerS(), cap.shares(), cap.directory(), cap.tenures(), 0));
         }
@@ -198,11 +198,8 @@ public final class OldControlLog implements StateMachine {
                 (int) Math.min(nextTitle, SegmentKey.MAX_TITLES),
                 image.nextSerial() + SKIPPED_SERIALS + ageS * SKIPPED_SERIALS_PER_S,
                 image.enrolled(),
-                image.ispPieces(),
-                image.heldKeys(),
                 List.of(),
                 0,
-                image.losses(),
-                image.devices()));
+                image.losses()));
     }
 }

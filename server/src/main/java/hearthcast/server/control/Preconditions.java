@@ -15,7 +15,7 @@ import java.util.Map;
  * applied, since whatever a caller saw earlier can change on the way through the log. {@code migrate} skips it for stored entries,
  * which have taken effect already, so a new refusal belongs here.
  */
-record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enrolled, Devices devices, Losses losses) {
+record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enrolled, Losses losses) {
     /** The version is that of the directory which would show the change. */
     void check(Command command, long version) {
         switch (command) {
@@ -53,9 +53,7 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
 
     private void checkEnrolled(long home) {
         require(
-                (home > 0 && settings.keys().revoked().contains(home))
-                        || enrolled.mayInclude(home)
-                        || devices.mayInclude(home),
+                settings.keys().revoked().contains(home) || enrolled.mayInclude(home),
                 "no box has enrolled under the id " + home);
     }
 

@@ -3,6 +3,7 @@ package hearthcast.server.control;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -11,11 +12,8 @@ import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySync;
-import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -57,7 +55,7 @@ final class Recall implements AutoCloseable {
     Recall(ClusterDir cluster, ControlLog log) {
         this.configured = cluster.spec();
         this.log = log;
-        client = cluster.asServer();
+        client = AdminClient.server(cluster);
         fetcher = new DirectoryFetcher(client, cluster.trust());
     }
 
@@ -168,25 +166,6 @@ final class Recall implements AutoCloseable {
         return listed;
     }
 
-    /** The servers' settings may name a table of ISPs that control has lost, and that the schedulers still hold. */
-    void fetchIsps(ControlState.View view) throws InterruptedException {
-        IspStore isps = log.state().isps();
-        List<String> hashes = view.settings().isps();
-        if (isps.lacking(hashes).isEmpty()) {
-            return;
-        }
-        for (Server server : survey(view).answers().keySet()) {
-            try {
-                for (String hash : isps.lacking(hashes)) {
-                    byte[] piece = IspPieces.fetch(client.withTimeout(TIMEOUT), server.adminUri(), hash);
-                    log.commit(ControlEntry.REPEATABLE, new Command.StageIsps(piece));
-                }
-            } catch (IOException e) {
-                LOG.debug("No table of ISPs from {}: {}", server.name(), e.getMessage());
-            }
-        }
-    }
-
     /** For a server or home that was away when control resumed. */
     void afterSetback(ControlState.View view) throws IOException, InterruptedException {
         Map<Server, ServerStatus> answers = survey(view).answers();
@@ -268,17 +247,11 @@ final class Recall implements AutoCloseable {
         }
     }
 
-    /** A page's titles keep their ids when their fallbacks change, their embargoes, or the ladders of those that are live. */
+    /** A page's titles keep their ids when their fallbacks change, or the ladders of those that are live. */
     private void refresh(CatalogPage ours, Listing theirs, long since) throws IOException, InterruptedException {
         Map<String, String> fallbacks = new HashMap<>();
         List<Title> live = new ArrayList<>();
         for (Title title : ours.titles().values()) {
-            if (title.embargo().isHeld()
-                    && theirs.pageOf(title.id()).withdrawn().containsKey(title.id())
-                    && !log.state().losses().isPublishedSince(title.id(), since)) {
-                // The restore lists it again, but a release could not be taken back.
-                live.add(title.withEmbargo(Embargo.until(Embargo.UNTIL_TOLD)));
-            }
             Title later = theirs.titleNamed(title.name());
             if (later == null) {
                 continue;
@@ -287,7 +260,7 @@ final class Recall implements AutoCloseable {
             if (!url.equals(ours.fallbacks().getOrDefault(title.id(), ""))) {
                 fallbacks.put(title.name(), url);
             }
-            if ((title.live() || title.embargo().isHeld()) && later.id() == title.id() && !later.equals(title)) {
+            if (title.live() && later.id() == title.id() && !later.equals(title)) {
                 live.add(later);
             }
         }

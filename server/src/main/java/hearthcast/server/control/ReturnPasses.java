@@ -3,10 +3,10 @@ package hearthcast.server.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.enrolment.Papers;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

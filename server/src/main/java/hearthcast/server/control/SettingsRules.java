@@ -2,6 +2,7 @@ package hearthcast.server.control;
 
 import static hearthcast.server.control.CatalogRules.require;
 
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
@@ -11,7 +12,6 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Mbps;
 import hearthcast.protocol.auth.Key;
-import hearthcast.server.cluster.ClusterFile;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,14 +91,11 @@ final class SettingsRules {
                         old.lookups(),
                         old.rotations(),
                         old.leftOutPpm(),
-                        old.gaps(),
-                        old.isps(),
-                        old.tokenKey());
+                        old.gaps());
             case Command.LeaveOut(int ppm) -> {
                 require(ppm >= 0 && ppm <= ServerSettings.ALL_PPM, "a share of homes must be from 0 to 100%");
                 yield old.leavingOut(ppm);
             }
-            case Command.SetIsps(List<String> hashes) -> old.withIsps(hashes);
             case Command.Drain(String scheduler, boolean on) -> drain(old, scheduler, on);
             case Command.Revoke(long home, boolean on) -> old.with(revoke(old, List.of(home), on));
             case Command.RevokeAll(List<Long> homes, boolean on) -> old.with(revoke(old, homes, on));
@@ -194,9 +191,7 @@ final class SettingsRules {
                 old.lookups(),
                 old.rotations(),
                 old.leftOutPpm(),
-                old.gaps(),
-                old.isps(),
-                old.tokenKey());
+                old.gaps());
     }
 
     private static Set<String> addresses(List<Server> servers) {
@@ -220,11 +215,8 @@ final class SettingsRules {
         homes.forEach(old.spec()::checkHome);
         Set<Long> revoked = new LinkedHashSet<>(old.keys().revoked());
         homes.forEach(on ? revoked::add : revoked::remove);
-        AdmissionKeys keys = old.keys().withRevoked(revoked);
-        require(
-                keys.revokedByOperator().count() <= MAX_REVOKED,
-                "no more than " + MAX_REVOKED + " boxes can be revoked");
-        return keys;
+        require(revoked.size() <= MAX_REVOKED, "no more than " + MAX_REVOKED + " boxes can be revoked");
+        return old.keys().withRevoked(revoked);
     }
 
     /** The key of a rotation that was cut short is replaced: it has been on servers since, and no home has used it. */

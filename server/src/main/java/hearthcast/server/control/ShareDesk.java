@@ -1,6 +1,7 @@
 package hearthcast.server.control;
 
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.core.cap.CapTable;
@@ -10,7 +11,6 @@ import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.LeaseCalls;
 import hearthcast.server.directory.Witnesses;
@@ -41,7 +41,7 @@ final class ShareDesk implements AutoCloseable {
     ShareDesk(ClusterDir cluster, ControlLog log, Supplier<ControlState.@Nullable View> inForce) {
         this.log = log;
         this.inForce = inForce;
-        client = cluster.asServer();
+        client = AdminClient.server(cluster);
         witnesses = new Witnesses(client, threads);
     }
 

@@ -3,11 +3,11 @@ package hearthcast.server.dashboard;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.Listener;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -53,8 +53,6 @@ public final class Dashboard implements AutoCloseable {
                 "site.css",
                 "page.js",
                 "verdict.js",
-                "viewing.js",
-                "isps.js",
                 "dashboard.js",
                 "icon.svg");
         Assets.serveByName(

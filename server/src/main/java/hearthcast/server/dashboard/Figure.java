@@ -2,12 +2,8 @@ package hearthcast.server.dashboard;
 
 import hearthcast.client.admin.ServerStatus.Sample;
 import hearthcast.client.directory.Played;
-import hearthcast.client.viewing.ViewTally;
-import hearthcast.server.directory.ViewingFigures;
-import hearthcast.server.scheduler.IspSeries;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * How one metric of many processes becomes one number.
@@ -28,13 +24,11 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
         MIN
     }
 
-    private static final List<Figure> OF_WORK = List.of(
+    static final List<Figure> OF_SERVERS = List.of(
             rate("scheduler_asks_first"),
             new Figure(Played.BYTES, Kind.SLOW_RATE, "source"),
             new Figure(Played.BYTES, Kind.TOTAL, "source").as("total_"),
             new Figure(Played.HANDOVERS, Kind.TOTAL).as("total_"),
-            new Figure(IspSeries.BYTES, Kind.SLOW_RATE, "from", "to"),
-            new Figure(IspSeries.BYTES, Kind.TOTAL, "from", "to").as("total_"),
             rate("scheduler_answers_lowered"),
             rate("scheduler_asks_unmet_last_resort"),
             rate("scheduler_asks_over_limit"),
@@ -63,12 +57,6 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             rate("ledger_settle_seconds"),
             max("ledger_lag_seconds"));
 
-    static final List<Figure> OF_SERVERS = Stream.concat(
-                    OF_WORK.stream(),
-                    Stream.of(ViewTally.values())
-                            .map(tally -> new Figure(ViewingFigures.rateOf(tally), Kind.SUM, "title")))
-            .toList();
-
     static final List<Figure> OF_HOMES = List.of(
             sum("home_info"),
             sum("viewer_requests_open"),
@@ -92,15 +80,9 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
         this(metric, kind, List.of(labels), "");
     }
 
-    static boolean isOfOneTitle(String key) {
-        return key.startsWith("viewing_") && key.indexOf('.') < key.length() - 1;
-    }
-
     String key(Sample sample) {
-        // An ISP's name may have dots, but no tab.
-        String between = metric.equals(IspSeries.BYTES) ? "\t" : ".";
         return labels.stream()
-                .map(label -> between + sample.labels().get(label))
+                .map(label -> "." + sample.labels().get(label))
                 .collect(Collectors.joining("", prefix + metric, ""));
     }
 

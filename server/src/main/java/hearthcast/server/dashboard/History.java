@@ -5,7 +5,6 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.server.scheduler.IspSeries;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,21 +26,7 @@ final class History {
     private static final double RAISE = 1.1;
 
     /** The figures of one round. One that no process reported is absent, not zero. */
-    record Frame(long atMs, Map<String, Double> all, Map<String, Map<String, Double>> regions) {
-        /** A region may have hundreds of figures for titles and pairs of ISPs, and only the latest of those are drawn. */
-        Frame withoutDetail() {
-            Map<String, Map<String, Double>> kept = new HashMap<>(regions);
-            kept.replaceAll((_, figures) -> withoutDetail(figures));
-            return new Frame(atMs, withoutDetail(all), kept);
-        }
-
-        private static Map<String, Double> withoutDetail(Map<String, Double> figures) {
-            Map<String, Double> kept = new HashMap<>(figures);
-            kept.keySet().removeIf(key -> key.contains(IspSeries.BYTES));
-            kept.keySet().removeIf(Figure::isOfOneTitle);
-            return kept;
-        }
-    }
+    record Frame(long atMs, Map<String, Double> all, Map<String, Map<String, Double>> regions) {}
 
     /** The state is {@code ok}, {@code leader}, {@code drained}, {@code unhealthy} or {@code down}. */
     record ServerRow(String name, String role, String address, String state, String detail) {}
@@ -101,9 +86,6 @@ final class History {
         frame.all.put("cap_lately_raised", wasCapLatelyRaised(frame) ? 1.0 : 0.0);
         servers = rows;
         frames.removeIf(earlier -> earlier.atMs >= atMs); // The calendar was set back.
-        if (!frames.isEmpty()) {
-            frames.addLast(frames.removeLast().withoutDetail());
-        }
         frames.addLast(frame);
         if (frames.size() > MAX_FRAMES) {
             frames.removeFirst();

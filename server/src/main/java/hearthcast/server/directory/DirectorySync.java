@@ -2,6 +2,7 @@ package hearthcast.server.directory;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
@@ -16,15 +17,12 @@ import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.cap.CapTable;
 import hearthcast.core.cap.ShareLease;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.isp.IspTable;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.isp.HeldIsps;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -82,7 +80,6 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final ClusterSpec configured;
     private final Server me;
     private final Witnesses witnesses;
-    private final HeldIsps isps;
     private final boolean startedEmpty;
     private volatile boolean heardControl;
     private final AtomicInteger fewestGroupsAtControl = new AtomicInteger(Integer.MAX_VALUE);
@@ -109,9 +106,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final CountDownLatch checked = new CountDownLatch(1);
 
     private DirectorySync(ClusterDir cluster, Server me, Path dataDir, @Nullable Listener homes, LongConsumer meter) {
-        HeldIsps held = new HeldIsps(dataDir, me.role() == Role.SCHEDULER);
-        super(cluster.asServer(), cluster.trust(), dataDir, held);
-        this.isps = held;
+        super(AdminClient.server(cluster), cluster.trust(), dataDir);
         this.configured = cluster.spec();
         this.me = me;
         this.supply = new DirectorySupply(trust, () -> true, this::uncheckedMs, this::schedulersShare, meter);
@@ -179,11 +174,6 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     @Override
     public Keyring get() {
         return listing().keyring();
-    }
-
-    @Override
-    public IspTable isps() {
-        return isps.table();
     }
 
     public ClusterSpec spec() {
@@ -343,14 +333,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
         supply.serveServers(admin);
-        isps.serve(admin);
         Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
         admin.route("GET", LeaseCalls.ROUTE, Access.SERVER, 0, request -> AdminReply.json(grantLease(request)));
         if (homes != null) {
             Played played = new Played();
-            ViewingFigures viewing = new ViewingFigures(
-                    id -> listing().catalog().title(id), () -> Math.floorDiv(System.nanoTime(), 1_000_000));
-            viewing.reportTo(admin.metrics());
             homes.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
                 Played.Report report = request.json(Played.Report.class);
                 for (int id : played.collect(report, request.body(), request.number("seal"), get())) {
@@ -358,7 +344,6 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                         playedFromCaches.touch(id);
                     }
                 }
-                report.viewing().ifPresent(sample -> viewing.add(report.home(), sample));
                 return AdminReply.empty();
             });
             played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
@@ -470,7 +455,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         CapTable<Server> table = now.settings().capTable();
         int origin = listedAs(now).map(Server::index).orElse(-1);
         if (table.awaitsPledge(origin) && share.mayConfirm()) {
-            tellControl(PLEDGE_SHARE + "?origin=" + origin, version, table.rulesVersion());
+            tellControl(PLEDGE_SHARE + "?origin=" + origin, version, table.termsVersion());
             Thread.sleep(PLEDGE_EVERY);
         }
     }

@@ -13,7 +13,7 @@ public final class LeaseCalls {
     public static final String ROUTE = "/shares/lease";
 
     /** A renewal as it arrives. The origin's index is -1 if the grantor's directory does not list it. */
-    public record Call(int origin, ShareLease.Footing footing, long rulesVersion, boolean binding) {
+    public record Call(int origin, ShareLease.Footing footing, long termsVersion, boolean binding) {
         /** The answer of a grantor that is no origin. */
         public ShareLease.Leave leaveUnder(CapTable<Server> table) {
             return new ShareLease.Leave(table.grantedBytesPerS(origin), false);
@@ -39,7 +39,7 @@ public final class LeaseCalls {
 
     static ShareLease.Leave send(AdminClient client, Server origin, Server grantor, ShareLease.Renewal<Server> renewal)
             throws IOException {
-        String query = "?origin=" + AdminClient.encode(origin.hostAndPort()) + "&terms=" + renewal.rulesVersion()
+        String query = "?origin=" + AdminClient.encode(origin.hostAndPort()) + "&terms=" + renewal.termsVersion()
                 + "&footing=" + renewal.footing().name() + "&binding=" + (renewal.binding() ? 1 : 0);
         return client.get(grantor, ROUTE + query, ShareLease.Leave.class);
     }

@@ -70,7 +70,7 @@ public final class OriginShare {
     }
 
     synchronized ShareLease.Leave answer(LeaseCalls.Call call) {
-        return lease.onRenewal(call.origin(), call.rulesVersion(), call.binding(), BootClock.nowUs());
+        return lease.onRenewal(call.origin(), call.termsVersion(), call.binding(), BootClock.nowUs());
     }
 
     /** One turn of a background loop. */

@@ -4,16 +4,16 @@ import java.util.Collection;
 import java.util.Set;
 
 /**
- * What a document says that a file is, and so which formats it may have. A source that fails may answer 200 with a message,
+ * What a manifest says that a file is, and so which formats it may have. A source that fails may answer 200 with a message,
  * and that is text of no format that the role allows. Bytes that are no text pass in every role, since an encrypted file
  * shows nothing more. Only the rest of their rendition can show that they are {@linkplain Format#goesWith out of place}.
  */
 public enum FileRole {
     /** Its reader says what is wrong with one that is empty or no text. */
-    DOCUMENT("a playlist or an MPD", Format.DOCUMENT, Format.EMPTY, Format.UNDECIDED),
+    MANIFEST("a playlist or an MPD", Format.MANIFEST, Format.EMPTY, Format.UNDECIDED),
     SOUND_OR_VIDEO("sound or video"),
     INITIALIZATION("an initialisation segment", Format.SUBTITLES, Format.UNDECIDED),
-    /** Of thumbnails, or of a rendition whose kind no document gives. */
+    /** Of thumbnails, or of a rendition whose kind no manifest gives. */
     SEGMENT("a segment", Format.PICTURE, Format.SUBTITLES, Format.UNDECIDED),
     /** Or a segment that may be such. */
     SUBTITLES("a segment", Format.PICTURE, Format.SUBTITLES, Format.UNDECIDED, Format.EMPTY),
@@ -22,12 +22,12 @@ public enum FileRole {
     /** One that no segment can prove, as in sample encryption. Sixteen printable bytes are then more likely a message. */
     UNPROVEN_KEY("a key"),
     JSON("JSON", Format.JSON),
-    /** A side file or a DRM system's key, whose format no document gives. */
+    /** A side file or a DRM system's key, whose format no manifest gives. */
     DATA(
             "data",
             Format.PICTURE,
             Format.SUBTITLES,
-            Format.DOCUMENT,
+            Format.MANIFEST,
             Format.JSON,
             Format.TEXT,
             Format.EMPTY,
@@ -58,7 +58,7 @@ public enum FileRole {
         return allows(Format.of(head, isWhole));
     }
 
-    /** That of a rendition's segments where no document gives it, by the formats that some of them have. */
+    /** That of a rendition's segments where no manifest gives it, by the formats that some of them have. */
     public static FileRole beside(Collection<Format> others) {
         return others.contains(Format.CONTAINER)
                 ? SOUND_OR_VIDEO
@@ -72,6 +72,6 @@ public enum FileRole {
     /** Says why a file was not accepted, and the way on. */
     public String refusal() {
         return "the answer is not " + noun + " in any known format, and may be a web page, an error message or empty"
-                + (this == DOCUMENT ? "" : "; if the file is right, --any-format publishes it unchecked");
+                + (this == MANIFEST ? "" : "; if the file is right, --any-format publishes it unchecked");
     }
 }

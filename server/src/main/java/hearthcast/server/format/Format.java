@@ -20,10 +20,10 @@ public enum Format {
     SCANT,
     /** Nothing, or only white space. */
     EMPTY,
-    DOCUMENT,
+    MANIFEST,
     SUBTITLES,
     JSON,
-    /** XML or HTML that is neither a document nor subtitles. */
+    /** XML or HTML that is neither a manifest nor subtitles. */
     MARKUP,
     /** Text of no known format. */
     TEXT,
@@ -55,9 +55,6 @@ public enum Format {
     /** By 37 bits of its header (RFC 1952, 2.3). */
     private static final Pattern GZIP_START =
             Pattern.compile("(?s)\\x1f\\x8b\\x08[\\x00-\\x1f].{4}[\\x00\\x02\\x04][\\x00-\\x13\\xff]");
-
-    /** Two words in a row, a JSON member or a closing tag. */
-    private static final Pattern PHRASE = Pattern.compile("\\p{Alpha}{2} \\p{Alpha}{2}|\"\\w++\"\\s*+:|</\\w++>");
 
     private static final Pattern PROLOGUE = Pattern.compile("(?is)(?:\\s++|<\\?.*?\\?>|<!--.*?-->|<!doctype[^>]*+>)*+");
     private static final Pattern ROOT = Pattern.compile("<(?:[\\w.-]++:)?+([\\w.-]++)[\\s/>]");
@@ -98,18 +95,6 @@ public enum Format {
         return ofText(new String(head, 0, Math.min(head.length, MAX_HEAD_BYTES), UTF_8), isWhole);
     }
 
-    public static boolean isGzip(byte[] head) {
-        return GZIP_START
-                .matcher(new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1))
-                .lookingAt();
-    }
-
-    /** Whether there is text among its first bytes, as in a message that has a binary frame. */
-    public static boolean hasPhrase(byte[] head) {
-        return PHRASE.matcher(new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1))
-                .find();
-    }
-
     /** Whether it is no text, and has no framing that is known. */
     public boolean isUnframed() {
         return this == OPAQUE || this == GARBLED || this == SCANT;
@@ -144,7 +129,7 @@ public enum Format {
             return isWhole ? EMPTY : UNDECIDED;
         }
         if (text.startsWith("#EXTM3U")) {
-            return DOCUMENT;
+            return MANIFEST;
         }
         if (text.startsWith("<")) {
             return ofMarkup(PROLOGUE.matcher(text).replaceFirst(""), isWhole);
@@ -165,7 +150,7 @@ public enum Format {
             return isWhole ? MARKUP : UNDECIDED;
         }
         return switch (root.group(1)) {
-            case "MPD" -> DOCUMENT;
+            case "MPD" -> MANIFEST;
             case "tt", "SAMI", "sami" -> SUBTITLES;
             default -> MARKUP;
         };

@@ -1,12 +1,9 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.Amendment;
-import hearthcast.core.ledger.AmendmentBook;
 import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
-import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
@@ -46,11 +43,7 @@ final class AccountsFormat {
             }
             Periods periods = readPeriods(in);
             Doubt doubt = readDoubt(in);
-            preamble = new Preamble(
-                    periods,
-                    doubt.with(readBasis(in), doubt.limit()),
-                    readForks(in),
-                    new AmendmentBook(readAmendments(in)));
+            preamble = new Preamble(periods, doubt.with(readBasis(in), doubt.limit()), readForks(in));
             left = in.readInt();
         }
 
@@ -77,9 +70,12 @@ final class AccountsFormat {
         writeDoubt(preamble.doubt(), out);
         writeBasis(preamble.doubt().basis(), out);
         writeForks(preamble.forks(), out);
-        writeAmendments(preamble.amendments().all(), out);
         out.writeInt(view.size());
-        view.forEachChunk(chunk -> writeBlock(chunk.encode(), out));
+        view.forEachChunk(chunk -> {
+            byte[] block = chunk.encode();
+            out.writeInt(block.length);
+            out.write(block);
+        });
     }
 
     static Accounts read(InputStream stream) throws IOException {
@@ -107,8 +103,7 @@ final class AccountsFormat {
             out.writeUTF(period.name());
             out.writeLong(period.atMs());
             out.writeInt(period.groups());
-            out.writeLong(period.bounds().ceilingBytes());
-            out.writeLong(period.bounds().householdBytes());
+            out.writeLong(period.ceilingBytes());
         }
         writeNames(periods.forgotten(), out);
         out.writeBoolean(periods.inDoubt());
@@ -130,10 +125,10 @@ final class AccountsFormat {
 
     static Doubt readDoubt(DataInputStream in) throws IOException {
         List<Earned> open = new ArrayList<>();
-        BalanceStream.read(in, row -> open.add(row.credit()));
+        BalanceStream.read(in, (row, _) -> open.add(row));
         Doubt.Limit limit = Doubt.Limit.values()[in.readByte()];
         List<Earned> credits = new ArrayList<>();
-        BalanceStream.read(in, row -> credits.add(row.credit()));
+        BalanceStream.read(in, (row, _) -> credits.add(row));
         List<Doubt.Note> notes = new ArrayList<>();
         for (Earned credit : credits) {
             notes.add(new Doubt.Note(
@@ -199,30 +194,9 @@ final class AccountsFormat {
     private static Periods readPeriods(DataInputStream in) throws IOException {
         List<Periods.Closed> closed = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            closed.add(new Periods.Closed(
-                    in.readUTF(), in.readLong(), in.readInt(), new PayBounds(in.readLong(), in.readLong())));
+            closed.add(new Periods.Closed(in.readUTF(), in.readLong(), in.readInt(), in.readLong()));
         }
         return new Periods(closed, readNames(in), in.readBoolean());
-    }
-
-    static void writeAmendments(List<Amendment> entries, DataOutputStream out) throws IOException {
-        out.writeInt(entries.size());
-        for (Amendment entry : entries) {
-            writeBlock(entry.encode(), out);
-        }
-    }
-
-    static List<Amendment> readAmendments(DataInputStream in) throws IOException {
-        List<Amendment> entries = new ArrayList<>();
-        for (int left = in.readInt(); left > 0; left--) {
-            entries.add(Amendment.decode(readBlock(in)));
-        }
-        return entries;
-    }
-
-    private static void writeBlock(byte[] block, DataOutputStream out) throws IOException {
-        out.writeInt(block.length);
-        out.write(block);
     }
 
     static ByteBuffer readBlock(DataInputStream in) throws IOException {

@@ -31,9 +31,7 @@ enum Archive {
     /** Entries in {@link AccountsFormat}. */
     BACKUP("ledger backup", "accounts"),
     /** Entries as a {@link BalanceStream}. */
-    PAYOUT("record of a payout", "payout"),
-    /** One encoded {@link hearthcast.core.ledger.Amendment}, as the first group's. */
-    ENTRY("copy of a period's entry", "entry");
+    PAYOUT("record of a payout", "payout");
 
     private static final int BUFFER_BYTES = 1 << 20;
     private static final String OF_CLUSTER = "cluster ";

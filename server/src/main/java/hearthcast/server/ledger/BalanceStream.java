@@ -1,31 +1,26 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Account;
-import hearthcast.core.ledger.Conduct;
 import hearthcast.core.ledger.Earned;
-import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
-import hearthcast.core.ledger.Statement;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Rows of credit as a stream: a version, then blocks of box, receipts, bytes and copies' bytes, each after its count. Version 3 is for
- * a period: it has the {@link PayBounds} before the blocks, and a {@link Conduct} after each row. The rows are the whole credit,
- * whatever is held.
+ * Rows of credit as a stream: a version, in version 3 a period's ceiling, then blocks of box, receipts, bytes and copies' bytes,
+ * each after its count. The rows are the whole credit, whatever the ceiling.
  */
 final class BalanceStream {
-    private static final int PLAIN = 2;
-    private static final int OF_PERIOD = 3;
-    private static final int CREDIT_WORDS = 4;
+    private static final int VERSION = 2;
+    private static final int WITH_CEILING = 3;
+    private static final int ROW_BYTES = 4 * Long.BYTES;
     private static final int BLOCK_ROWS = 1_024;
     private static final int END = -1;
 
@@ -33,69 +28,66 @@ final class BalanceStream {
 
     /** Writes all the credit of every account that has any. */
     static void writeTotals(ChunkSource accounts, OutputStream out) throws IOException {
-        out.write(PLAIN);
-        writeBlocks(PLAIN, accounts, account -> new Statement(account.total()), out);
+        out.write(VERSION);
+        writeBlocks(accounts, Account::total, out);
     }
 
     /** The same for one closed period, which the accounts must still hold. */
-    static void writePeriod(ChunkSource accounts, Periods periods, int period, OutputStream stream) throws IOException {
-        PayBounds bounds = periods.closed().get(period).bounds();
-        DataOutputStream out = new DataOutputStream(stream);
-        out.write(OF_PERIOD);
-        out.writeLong(bounds.ceilingBytes());
-        out.writeLong(bounds.householdBytes());
-        writeBlocks(OF_PERIOD, accounts, account -> account.statement(period, bounds), out);
+    static void writePeriod(ChunkSource accounts, Periods periods, int period, OutputStream out) throws IOException {
+        out.write(WITH_CEILING);
+        new DataOutputStream(out).writeLong(periods.closed().get(period).ceilingBytes());
+        writeBlocks(accounts, account -> account.in(period), out);
+    }
+
+    private static void writeBlocks(ChunkSource accounts, Function<Account, Earned> part, OutputStream out)
+            throws IOException {
+        accounts.forEachChunk(chunk -> {
+            List<Earned> rows = new ArrayList<>();
+            for (int record = 0; record < chunk.size(); record++) {
+                Account account = new Account(chunk, record);
+                if (account.isAccount()) {
+                    rows.add(part.apply(account));
+                }
+            }
+            rows.removeIf(row -> row.receipts() == 0);
+            writeBlock(rows.size(), rows, out);
+        });
+        writeBlock(END, List.of(), out);
     }
 
     static void write(List<Earned> rows, OutputStream out) throws IOException {
-        out.write(PLAIN);
+        out.write(VERSION);
         for (int from = 0; from < rows.size(); from += BLOCK_ROWS) {
             List<Earned> block = rows.subList(from, Math.min(from + BLOCK_ROWS, rows.size()));
-            writeBlock(PLAIN, block.stream().map(Statement::new).toList(), out);
+            writeBlock(block.size(), block, out);
         }
-        new DataOutputStream(out).writeInt(END);
+        writeBlock(END, List.of(), out);
     }
 
-    static void read(InputStream stream, Consumer<Statement> rows) throws IOException {
+    static void read(InputStream stream, Payouts.Pass rows) throws IOException {
         DataInputStream in = new DataInputStream(stream);
         int version = in.readByte();
-        if (version != PLAIN && version != OF_PERIOD) {
-            throw new IOException("the export has format version " + version + "; this program reads " + OF_PERIOD);
+        if (version != VERSION && version != WITH_CEILING) {
+            throw new IOException("the export has format version " + version + "; this program reads " + WITH_CEILING);
         }
-        PayBounds bounds = version == PLAIN ? PayBounds.NONE : new PayBounds(in.readLong(), in.readLong());
+        long ceilingBytes = version == WITH_CEILING ? in.readLong() : Periods.Closed.NO_CEILING;
         for (int count = in.readInt(); count != END; count = in.readInt()) {
-            byte[] bytes = new byte[count * rowBytes(version)];
-            in.readFully(bytes);
-            for (LongBuffer block = ByteBuffer.wrap(bytes).asLongBuffer(); block.hasRemaining(); ) {
-                Earned credit = new Earned(block.get(), block.get(), block.get(), block.get());
-                rows.accept(new Statement(credit, version == PLAIN ? Conduct.NONE : Conduct.read(block), bounds));
+            ByteBuffer block = ByteBuffer.allocate(count * ROW_BYTES);
+            in.readFully(block.array());
+            while (block.hasRemaining()) {
+                rows.accept(
+                        new Earned(block.getLong(), block.getLong(), block.getLong(), block.getLong()), ceilingBytes);
             }
         }
     }
 
-    private static void writeBlocks(
-            int version, ChunkSource accounts, Function<Account, Statement> part, OutputStream out) throws IOException {
-        accounts.forEachChunk(chunk -> writeBlock(
-                version,
-                chunk.accounts().map(part).filter(row -> !row.isEmpty()).toList(),
-                out));
-        new DataOutputStream(out).writeInt(END);
-    }
-
-    private static void writeBlock(int version, List<Statement> rows, OutputStream out) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + rows.size() * rowBytes(version));
-        LongBuffer block = bytes.putInt(rows.size()).asLongBuffer();
-        for (Statement row : rows) {
-            Earned credit = row.credit();
-            block.put(credit.box()).put(credit.receipts()).put(credit.bytes()).put(credit.copyBytes());
-            if (version == OF_PERIOD) {
-                row.conduct().write(block);
-            }
-        }
-        out.write(bytes.array());
-    }
-
-    private static int rowBytes(int version) {
-        return Long.BYTES * (CREDIT_WORDS + (version == PLAIN ? 0 : Conduct.WORDS));
+    private static void writeBlock(int count, List<Earned> rows, OutputStream out) throws IOException {
+        ByteBuffer block =
+                ByteBuffer.allocate(Integer.BYTES + rows.size() * ROW_BYTES).putInt(count);
+        rows.forEach(row -> block.putLong(row.box())
+                .putLong(row.receipts())
+                .putLong(row.bytes())
+                .putLong(row.copyBytes()));
+        out.write(block.array());
     }
 }

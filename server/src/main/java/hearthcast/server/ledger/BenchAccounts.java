@@ -2,11 +2,8 @@ package hearthcast.server.ledger;
 
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.core.ledger.Earned;
-import hearthcast.core.ledger.Statement;
 import hearthcast.protocol.auth.HomeId;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Keeps the accounts that {@code bench ledger} invents out of any export that has a real box. They stay in a ledger for good. */
 public final class BenchAccounts {
@@ -15,7 +12,7 @@ public final class BenchAccounts {
 
     private final ClusterSpec spec;
     private boolean hasRealBox;
-    private long invented;
+    private long leftOut;
 
     public BenchAccounts(ClusterSpec spec) {
         this.spec = spec;
@@ -25,23 +22,19 @@ public final class BenchAccounts {
         return spec.regions().size() <= REGION;
     }
 
-    /** Puts a pass of its own before these, which then get only the rows that count. */
-    public List<Consumer<Statement>> passes(List<Consumer<Statement>> others) {
-        List<Consumer<Statement>> all = new ArrayList<>();
-        all.add(row -> {
-            hasRealBox |= row.credit().receipts() > 0 && !isInvented(row.credit());
-            invented += row.credit().receipts() > 0 && isInvented(row.credit()) ? 1 : 0;
-        });
-        others.forEach(pass -> all.add(row -> {
-            if (!hasRealBox || !isInvented(row.credit())) {
-                pass.accept(row);
+    /** Each has to be given all rows, one after the other. The second hands on those that count. */
+    public List<Payouts.Pass> passes(Payouts.Pass rows) {
+        return List.of((row, _) -> hasRealBox |= !isInvented(row), (row, ceilingBytes) -> {
+            if (hasRealBox && isInvented(row)) {
+                leftOut++;
+            } else {
+                rows.accept(row, ceilingBytes);
             }
-        }));
-        return all;
+        });
     }
 
     public long leftOut() {
-        return hasRealBox ? invented : 0;
+        return leftOut;
     }
 
     private boolean isInvented(Earned row) {

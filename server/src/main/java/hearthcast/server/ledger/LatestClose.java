@@ -1,7 +1,6 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.AmendmentBook;
 import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
@@ -49,10 +48,6 @@ final class LatestClose {
 
     List<Periods> periods() {
         return groups.stream().map(Preamble::periods).toList();
-    }
-
-    AmendmentBook amendments() {
-        return has(0) ? groups.getFirst().amendments() : AmendmentBook.EMPTY;
     }
 
     Periods periods(int group) {

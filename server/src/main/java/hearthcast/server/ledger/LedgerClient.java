@@ -2,20 +2,15 @@ package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
-import hearthcast.core.ledger.Amendment;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.GroupStanding;
-import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
-import hearthcast.core.ledger.Statement;
 import hearthcast.protocol.auth.HomeId;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -50,7 +45,7 @@ public final class LedgerClient implements AutoCloseable {
     /** Each call waits up to {@code patience} for a group to have a leader, then throws {@link IOException}. */
     public LedgerClient(ClusterDir cluster, Duration patience) {
         this.clusterId = cluster.clusterId();
-        this.admin = cluster.asOperator();
+        this.admin = AdminClient.operator(cluster);
         this.groups = IntStream.range(0, cluster.spec().ledgerGroups())
                 .mapToObj(group -> new LedgerGroup(group, cluster.spec(), admin, patience))
                 .toList();
@@ -76,11 +71,11 @@ public final class LedgerClient implements AutoCloseable {
 
     /** Every box that has been credited, in no particular order. */
     public void export(Consumer<Balance> rows) throws IOException {
-        exportTotals(List.of(row -> rows.accept(row.credit().balance())));
+        exportTotals(List.of((row, _) -> rows.accept(row.balance())));
     }
 
     /** The same, with the bytes for copies, to each pass in turn. No row is delivered until every group has answered in full. */
-    public void exportTotals(List<Consumer<Statement>> passes) throws IOException {
+    public void exportTotals(List<Payouts.Pass> passes) throws IOException {
         export(scratch -> download(LedgerRoutes.EXPORT, allGroups(), scratch), passes);
     }
 
@@ -96,8 +91,8 @@ public final class LedgerClient implements AutoCloseable {
     /** Each group's standing. Every change begins with this, so it refuses while one would stop an earlier release's replica. */
     public List<GroupStanding> standings() throws IOException {
         List<GroupStanding> standings = new ArrayList<>();
-        for (int group : allGroups()) {
-            standings.add(standing(group));
+        for (LedgerGroup group : groups) {
+            standings.add(group.callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, GroupStanding.class)));
         }
         return standings;
     }
@@ -121,37 +116,15 @@ public final class LedgerClient implements AutoCloseable {
         return IntStream.range(0, groups.size()).boxed().toList();
     }
 
-    GroupStanding standing(int group) throws IOException {
-        return groups.get(group).callUpgraded(leader -> admin.get(leader, LedgerRoutes.STANDING, GroupStanding.class));
-    }
-
     Periods periods(int group) throws IOException {
         return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class));
     }
 
     /** Does nothing unless the group has closed exactly {@code after} periods. */
-    void closePeriod(int group, String name, int spannedGroups, PayBounds bounds, int after) throws IOException {
-        String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups + "&ceiling="
-                + bounds.ceilingBytes() + "&household=" + bounds.householdBytes() + "&after=" + after;
+    void closePeriod(int group, String name, int spannedGroups, long ceilingBytes, int after) throws IOException {
+        String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups + "&ceiling=" + ceilingBytes
+                + "&after=" + after;
         groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
-    }
-
-    /** Oldest first. */
-    List<Amendment> amendments(String period) throws IOException {
-        String path = LedgerRoutes.ENTRIES + "?period=" + LedgerRoutes.checkedName(period);
-        return groups.getFirst()
-                .callUpgraded(leader -> AccountsFormat.readAmendments(
-                        new DataInputStream(new ByteArrayInputStream(admin.send(leader, "GET", path, new byte[0])))));
-    }
-
-    /** In any period. */
-    boolean hasAmendments() throws IOException {
-        return groups.getFirst().callAgain(leader -> admin.get(leader, LedgerRoutes.ENTRY_COUNT, Integer.class)) > 0;
-    }
-
-    /** Does nothing if its name is taken or its period is full; {@link #amendments} tells. */
-    void amend(Amendment entry) throws IOException {
-        groups.getFirst().callAgain(leader -> admin.send(leader, "POST", LedgerRoutes.AMEND, entry.encode()));
     }
 
     GroupStanding settle(int group, Settlement told) throws IOException {
@@ -177,11 +150,11 @@ public final class LedgerClient implements AutoCloseable {
         return scratch -> download(LedgerRoutes.EXPORT + "?period=" + name, from, scratch);
     }
 
-    static void export(Archive.Source source, List<Consumer<Statement>> passes) throws IOException {
+    static void export(Archive.Source source, List<Payouts.Pass> passes) throws IOException {
         Path scratch = Files.createTempDirectory("hearthcast-export-");
         try {
             SortedMap<Integer, Path> parts = source.fetch(scratch);
-            for (Consumer<Statement> rows : passes) {
+            for (Payouts.Pass rows : passes) {
                 for (Path part : parts.values()) {
                     try (InputStream in = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
                         BalanceStream.read(in, rows);

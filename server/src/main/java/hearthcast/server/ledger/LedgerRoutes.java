@@ -3,10 +3,8 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
-import hearthcast.core.ledger.Amendment;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.LedgerEntry;
-import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
@@ -16,18 +14,17 @@ import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.raft.Replica;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The operator's calls on one replica. Only the leader answers those that read or change the accounts. */
 final class LedgerRoutes {
@@ -40,16 +37,10 @@ final class LedgerRoutes {
     static final String ADOPT = "/ledger/v5/adopt";
     static final String SETTLE = "/ledger/v4/settle";
     static final String ROLL_BACK = "/ledger/v5/roll-back";
-    static final String ENTRIES = "/ledger/v5/entries";
-    static final String ENTRY_COUNT = "/ledger/v5/entry-count";
-    static final String AMEND = "/ledger/v5/amend";
     static final String BACKUP = "/ledger/v1/backup";
     static final String SNAPSHOT = "/ledger/v1/snapshot";
 
     static final int MAX_ADOPT_BYTES = Replica.MAX_COMMAND_BYTES / 2;
-
-    /** Room for the longest list of boxes that a command reads. */
-    private static final int MAX_AMEND_BYTES = Replica.MAX_COMMAND_BYTES / 4 * 3;
 
     /** Ends the message of a call that only has to wait its turn. */
     static final String BUSY = "other exports or backups are under way";
@@ -81,13 +72,6 @@ final class LedgerRoutes {
         admin.route("POST", ADOPT, Access.ADMIN, MAX_ADOPT_BYTES, this::adopt);
         admin.route("POST", SETTLE, Access.ADMIN, Replica.MAX_COMMAND_BYTES / 2, this::settle);
         admin.route("POST", ROLL_BACK, Access.ADMIN, this::rollBack);
-        admin.route("GET", ENTRIES, Access.ADMIN, this::entries);
-        admin.route(
-                "GET",
-                ENTRY_COUNT,
-                Access.ADMIN,
-                _ -> AdminReply.json(read(Accounts::amendments).all().size()));
-        admin.route("POST", AMEND, Access.ADMIN, MAX_AMEND_BYTES, this::amend);
         admin.health("restore", () -> accounts.with(Accounts::awaitsReconciling) ? WAITING : null);
         admin.route("GET", BACKUP, Access.ADMIN, _ -> backup());
         admin.route("POST", SNAPSHOT, Access.ADMIN, _ -> snapshot());
@@ -95,8 +79,7 @@ final class LedgerRoutes {
 
     static String checkedName(String name) {
         if (!PERIOD_NAME.matcher(name).matches()) {
-            throw new BadInput(
-                    "a period's name, or an entry's, is 1 to 64 letters, digits, '.', '_' or '-', such as 2027-01");
+            throw new BadInput("a period's name is 1 to 64 letters, digits, '.', '_' or '-', such as 2027-01");
         }
         return name;
     }
@@ -148,34 +131,11 @@ final class LedgerRoutes {
         String name = checkedName(request.query("period"));
         int groups = Math.toIntExact(request.number("groups"));
         int after = Math.toIntExact(request.number("after"));
-        Periods.Closed period = new Periods.Closed(
-                name,
-                System.currentTimeMillis(),
-                groups,
-                new PayBounds(request.number("ceiling"), request.number("household")));
+        Periods.Closed period = new Periods.Closed(name, System.currentTimeMillis(), groups, request.number("ceiling"));
         GroupStanding now = commit(LedgerEntry.closing(period, after));
         if (!now.periods().knows(name) && now.periods().open() == Periods.MAX_CLOSED) {
             throw new BadInput("the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
         }
-        return AdminReply.empty();
-    }
-
-    private AdminReply entries(AdminRequest request) throws IOException {
-        List<Amendment> entries = read(Accounts::amendments).of(request.query("period"));
-        return AdminReply.stream(
-                "application/octet-stream", out -> AccountsFormat.writeAmendments(entries, new DataOutputStream(out)));
-    }
-
-    private AdminReply amend(AdminRequest request) throws IOException {
-        Amendment entry;
-        try {
-            entry = Amendment.decode(ByteBuffer.wrap(request.body()));
-        } catch (IllegalArgumentException e) {
-            throw new BadInput("the body is not an entry of a period", e);
-        }
-        checkedName(entry.period());
-        checkedName(entry.name());
-        await(replica.submit(LedgerEntry.amending(entry, System.currentTimeMillis())));
         return AdminReply.empty();
     }
 
@@ -195,7 +155,10 @@ final class LedgerRoutes {
         try {
             Records closed = Records.decode(ByteBuffer.wrap(request.body()));
             // An entry that a replica cannot apply would stop all three for good.
-            closed.accounts().forEach(account -> requireOpen(account, open));
+            IntStream.range(0, closed.size())
+                    .mapToObj(record -> new Account(closed, record))
+                    .filter(Account::isAccount)
+                    .forEach(account -> requireOpen(account, open));
             await(replica.submit(LedgerEntry.adopting(closed, open, Math.toIntExact(request.number("periods")))));
         } catch (BufferUnderflowException e) {
             throw new BadInput("the body is not a series of accounts", e);

@@ -1,5 +1,6 @@
 package hearthcast.server.ledger;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -9,7 +10,6 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
@@ -71,7 +71,7 @@ public final class LedgerServer implements AutoCloseable {
 
     private void serve(ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers) throws IOException {
         // First, because its port is exclusive and the fronts' is not: a second copy of this replica stops here.
-        AdminServer admin = own(cluster.startAdmin(me));
+        AdminServer admin = own(AdminServer.start(cluster, me));
         int group = me.index() / ClusterSpec.REPLICAS;
         DirectorySync directory = own(DirectorySync.begin(cluster, me, dataDir, admin));
         if (group > 0 && !Replicas.hasData(dataDir)) {

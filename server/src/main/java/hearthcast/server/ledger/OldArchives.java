@@ -1,9 +1,9 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.Draft;
 import hearthcast.raft.StateMachine;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

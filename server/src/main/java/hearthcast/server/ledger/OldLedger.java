@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * {@code migrate}. Each earlier version lacks something of the next:
  *
  * <pre>
- * 4  has no bounds or dealings, its basis ends before what it has adopted, and it says after the forks whether gaps are kept
+ * 4  has no ceilings, its basis ends before what it has adopted, and it says after the forks whether gaps are kept
  * 3  has no basis, forks or gaps
  * 2  has no notes, and only the records' words, in no blocks
  * 1  has only the closed periods' names and times before the count, and no words for copies
@@ -75,7 +75,7 @@ public final class OldLedger implements StateMachine {
             Records chunk = switch (version) {
                 case 1, 2 -> readFixed(in, Math.min(left, READ_ACCOUNTS));
                 case 3 -> OldAccounts.decodeWithoutGaps(AccountsFormat.readBlock(in));
-                default -> OldAccounts.decodeWithoutDealings(AccountsFormat.readBlock(in));
+                default -> Records.decode(AccountsFormat.readBlock(in));
             };
             accounts.restore(chunk);
             left -= chunk.size();
@@ -116,7 +116,7 @@ public final class OldLedger implements StateMachine {
         }
         List<Earned> open = new ArrayList<>();
         if (version == 2) {
-            BalanceStream.read(in, row -> open.add(row.credit()));
+            BalanceStream.read(in, (row, _) -> open.add(row));
         }
         return new Doubt(open, Doubt.Limit.FORGOTTEN, List.of());
     }

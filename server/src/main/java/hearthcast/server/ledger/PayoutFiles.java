@@ -1,10 +1,9 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.ledger.Periods;
-import hearthcast.core.ledger.Statement;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -13,7 +12,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -92,18 +90,13 @@ final class PayoutFiles {
     }
 
     private List<String> names() throws IOException {
-        return names(folder, SUFFIX);
-    }
-
-    /** What a folder has with this suffix, without it. */
-    static List<String> names(Path folder, String suffix) throws IOException {
         if (!Files.exists(folder)) {
             return List.of();
         }
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> String.valueOf(file.getFileName()))
-                    .filter(name -> name.endsWith(suffix) && !name.startsWith("."))
-                    .map(name -> name.substring(0, name.length() - suffix.length()))
+                    .filter(name -> name.endsWith(SUFFIX) && !name.startsWith("."))
+                    .map(name -> name.substring(0, name.length() - SUFFIX.length()))
                     .sorted()
                     .toList();
         }
@@ -127,7 +120,7 @@ final class PayoutFiles {
         Archive.PAYOUT.write(file(name), cluster, source);
     }
 
-    void read(String name, Consumer<Statement> rows) {
+    void read(String name, Payouts.Pass rows) {
         Archive.PAYOUT.requireOf(cluster, file(name));
         for (int group : Archive.PAYOUT.verify(file(name))) {
             Archive.PAYOUT.read(file(name), group, entry -> {

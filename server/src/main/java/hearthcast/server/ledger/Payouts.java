@@ -1,19 +1,13 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
-import hearthcast.core.ledger.Amendment;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.GroupStanding;
-import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
-import hearthcast.core.ledger.Statement;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Payout periods across all groups, so that each credit is in exactly one payout whatever is added, mistyped or restored.
@@ -22,18 +16,20 @@ import java.util.function.Consumer;
  * So a period that can be paid from {@link PayoutFiles} has the evidence of its leases beside it.
  */
 public final class Payouts {
+    /** Takes each box's whole credit, and the most of it that the period pays. */
+    public interface Pass {
+        void accept(Earned row, long ceilingBytes);
+    }
 
     private final long foundedMs;
     private final LedgerClient ledger;
     private final PayoutFiles files;
-    private final PeriodEntries entries;
     private final Reconciliation reconciliation;
 
     public Payouts(ClusterDir cluster, LedgerClient ledger) {
         this.foundedMs = cluster.foundedMs();
         this.ledger = ledger;
         this.files = new PayoutFiles(cluster);
-        this.entries = new PeriodEntries(ledger, new EntryCopies(cluster));
         this.reconciliation = new Reconciliation(cluster, ledger);
     }
 
@@ -50,9 +46,9 @@ public final class Payouts {
                     throw new BadInput("a period's name differs from " + name
                             + " only in case, and some disks would give the two one file");
                 }
-                PayBounds bounds = ceiling.bounds(groups.getFirst(), foundedMs, System.currentTimeMillis());
+                long ceilingBytes = ceiling.bytes(groups.getFirst(), foundedMs, System.currentTimeMillis());
                 ledger.closePeriod(
-                        0, name, groups.size(), bounds, groups.getFirst().open());
+                        0, name, groups.size(), ceilingBytes, groups.getFirst().open());
             }
         });
         if (!files.has(name)) {
@@ -61,7 +57,7 @@ public final class Payouts {
     }
 
     /** Gives all rows to each pass in turn. No row is delivered unless all can be. */
-    public void export(String name, List<Consumer<Statement>> passes) throws IOException {
+    public void export(String name, List<Pass> passes) throws IOException {
         if (files.has(LedgerRoutes.checkedName(name))) {
             passes.forEach(rows -> files.read(name, rows));
             return;
@@ -78,58 +74,6 @@ public final class Payouts {
             throw missing(name);
         }
         LedgerClient.export(ledger.payout(name, spans.holders(name)), passes);
-    }
-
-    /** Adds an entry to a closed period. Returns false if it had that entry already. */
-    public boolean amend(Amendment entry) throws IOException {
-        LedgerRoutes.checkedName(entry.name());
-        String period = entry.period();
-        Set<Long> unknown = new HashSet<>();
-        entry.rows().forEach(row -> unknown.add(row.box()));
-        Consumer<Statement> strike = row -> unknown.remove(row.credit().box());
-        if (!files.has(LedgerRoutes.checkedName(period)) && !ledger.periods(0).knows(period)) {
-            throw new BadInput("an entry is for a closed period, and " + period
-                    + " is none; `hearthcast ledger periods` lists them");
-        }
-        export(period, List.of(strike));
-        // An adjustment may be for a box that has stopped earning.
-        boolean adjusts = entry.action() == Amendment.Action.ADJUST && !unknown.isEmpty();
-        if (adjusts) {
-            ledger.exportTotals(List.of(strike));
-        }
-        if (!unknown.isEmpty()) {
-            throw new BadInput("box " + Collections.min(unknown)
-                    + (adjusts ? " has never been credited" : " is not in period " + period) + "; nothing was entered");
-        }
-        return entries.add(entry);
-    }
-
-    /** A period's entries, from whichever folders they were made. */
-    public Amendments amendments(String period, Consumer<String> warnings) throws IOException {
-        List<Amendment> entered;
-        try {
-            entered = entries.of(LedgerRoutes.checkedName(period));
-        } catch (IOException e) {
-            throw new IOException(
-                    "cannot read the period's holds and adjustments (--offline goes by this folder's copies): "
-                            + e.getMessage(),
-                    e);
-        }
-        GroupStanding first = ledger.standing(0);
-        if (first.periods().inDoubt() && ledger.hasAmendments()) {
-            throw new BadInput("holds and adjustments may be missing, because " + Reconciliation.IN_DOUBT);
-        }
-        if (first.recallsRestore()) {
-            warnings.accept(
-                    "The ledger was restored. If holds, releases or adjustments were entered from another folder"
-                            + " after its backup, export once from there, which brings them back.");
-        }
-        return new Amendments(entered);
-    }
-
-    /** Only those that this folder has seen. */
-    public Amendments copiedAmendments(String period) throws IOException {
-        return new Amendments(entries.copies().of(LedgerRoutes.checkedName(period)));
     }
 
     public boolean isExportable(List<Periods> groups, String name) {
@@ -175,7 +119,7 @@ public final class Payouts {
                         group,
                         name,
                         spans.span(name),
-                        spans.bounds(name),
+                        spans.ceilingBytes(name),
                         spans.groups().get(group).open());
             }
             if (!unclosed.isEmpty()) {

@@ -1,7 +1,6 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
-import hearthcast.core.ledger.PayBounds;
 import hearthcast.core.ledger.Periods;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,10 +18,10 @@ record PeriodSpans(List<Periods> groups) {
         return period < 0 ? 0 : first.closed().get(period).groups();
     }
 
-    /** Those of a period which the first group has closed. */
-    PayBounds bounds(String name) {
+    /** That of a period which the first group has closed. */
+    long ceilingBytes(String name) {
         Periods first = groups.getFirst();
-        return first.closed().get(first.find(name)).bounds();
+        return first.closed().get(first.find(name)).ceilingBytes();
     }
 
     /** The closed periods that any group still holds, oldest first. */

@@ -1,12 +1,12 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Settlement;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -41,12 +41,10 @@ public final class Reconciliation {
 
     private final LedgerClient ledger;
     private final PayoutFiles files;
-    private final PeriodEntries entries;
 
     public Reconciliation(ClusterDir cluster, LedgerClient ledger) {
         this.ledger = ledger;
         this.files = new PayoutFiles(cluster);
-        this.entries = new PeriodEntries(ledger, new EntryCopies(cluster));
     }
 
     /** Returns the periods that the ledger learned of. */
@@ -64,7 +62,6 @@ public final class Reconciliation {
                                 + " is known, and no restore is waiting to be reconciled. If another cluster folder closed it, copy that folder's payouts/ here");
             }
         }
-        entries.giveBack(latest);
         Set<String> learned = new LinkedHashSet<>();
         // The first group goes last, because what it knows decides for the others if this has to be repeated.
         for (int group : ledger.allGroups().reversed()) {
@@ -77,9 +74,6 @@ public final class Reconciliation {
     public void catchUp() throws IOException {
         List<GroupStanding> groups = ledger.standings();
         LatestClose latest = latest(groups);
-        if (groups.getFirst().recallsRestore()) {
-            entries.giveBack(latest);
-        }
         for (int group : ledger.allGroups().reversed()) {
             GroupStanding ours = groups.get(group);
             boolean isBehind = ours.basis().isCaughtUp()

@@ -2,13 +2,13 @@ package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.server.bootstrap.Refounding;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,7 +99,7 @@ public final class Restore {
     }
 
     private static void checkStopped(ClusterDir cluster, Iterable<Server> replicas) {
-        try (AdminClient client = cluster.asOnlooker()) {
+        try (AdminClient client = AdminClient.onlooker(cluster)) {
             for (Server replica : replicas) {
                 LedgerGroup group = new LedgerGroup(group(replica), cluster.spec(), client, Duration.ZERO);
                 if (group.health().stream().anyMatch(Optional::isPresent)) {

@@ -2,6 +2,7 @@ package hearthcast.server.migrate;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Pause;
@@ -12,7 +13,6 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.raft.LogHistory;
 import hearthcast.raft.StoppedReplica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -72,8 +72,8 @@ final class Meeting implements AutoCloseable {
         this.patience = patience;
         this.report = report;
         group = Replicas.members(cluster.spec(), me);
-        AdminServer admin = resources.add(cluster.startAdmin(me));
-        client = resources.add(cluster.asServer().withTimeout(TIMEOUT));
+        AdminServer admin = resources.add(AdminServer.start(cluster, me));
+        client = resources.add(AdminClient.server(cluster).withTimeout(TIMEOUT));
         admin.health("replica", () -> "`hearthcast migrate` runs in its place");
         admin.route("GET", HISTORY, Access.SERVER, _ -> AdminReply.json(folder.history()));
         admin.route("GET", DATA, Access.SERVER, _ -> AdminReply.stream("application/zip", folder.content()::pack));

@@ -1,6 +1,7 @@
 package hearthcast.server.migrate;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -9,7 +10,6 @@ import hearthcast.raft.LogHistory;
 import hearthcast.raft.StateMachine;
 import hearthcast.raft.StoppedReplica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.OldControlLog;
 import hearthcast.server.ledger.OldArchives;
 import hearthcast.server.ledger.OldLedger;

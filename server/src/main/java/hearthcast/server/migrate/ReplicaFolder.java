@@ -1,5 +1,6 @@
 package hearthcast.server.migrate;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
@@ -10,7 +11,6 @@ import hearthcast.raft.Replica;
 import hearthcast.raft.StateMachine;
 import hearthcast.raft.StoppedReplica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package hearthcast.server.origin;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
@@ -24,20 +23,20 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 /**
  * Lets one publisher at a time write an edition at this origin. Thread-safe; every call blocks.
  *
- * <p>An edition's first publisher has claim 0. One that takes over makes a later claim at every origin of its circle, and from then on
+ * <p>An edition's first publisher has term 0. One that takes over claims a later term at every origin of its circle, and from then on
  * they refuse earlier ones. What they held at that moment is then all that was ever written, provided that no disk has
  * gone back in time. Only a restart can do that, so an origin vouches for an edition once it has been sent an index
- * since it started: an index follows all that it lists. Until then the claim on its disk may be too low, so it takes no
+ * since it started: an index follows all that it lists. Until then the term on its disk may be too low, so it takes no
  * upload to a listed edition before the other origins have {@linkplain #confirm confirmed} it.
  *
  * <p>The <em>circle</em> is every origin that may have taken an upload: the edition's {@link Keepers}, past and present, since an
  * origin may be late to hear that they have changed. It only grows, and travels with every copy and confirmation.
  */
 final class Fence {
-    /** How the refusal of an earlier claim ends. */
+    /** How the refusal of an earlier term ends. */
     static final String OVERTAKEN = " has been taken over by another publisher";
 
-    /** What the answer says when the claim cannot be confirmed. */
+    /** What the answer says when the term cannot be confirmed. */
     static final String UNCONFIRMED = " may have been taken over before this origin restarted";
 
     /**
@@ -48,7 +47,7 @@ final class Fence {
      * @param circle as {@link Keepers#bits}; 0 from an origin of 0.4.0, for which it is all of them
      */
     record Word(
-            @JsonProperty("term") int claim,
+            int term,
             boolean vouches,
             int origins,
             List<Long> newest,
@@ -57,9 +56,6 @@ final class Fence {
     private final OriginStore store;
     private final Set<Integer> vouched = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> circles = new ConcurrentHashMap<>();
-    /** As the disk last had them. */
-    private final Map<Integer, Integer> knownClaims = new ConcurrentHashMap<>();
-
     private final ReadWriteLock writes = new ReentrantReadWriteLock();
 
     Fence(OriginStore store) {
@@ -76,59 +72,52 @@ final class Fence {
     }
 
     /**
-     * Takes the claim from the others. A claim reaches the whole circle, so one that vouches knows the latest. If none does, all
+     * Takes the term from the others. A claim reaches the whole circle, so one that vouches knows the latest. If none does, all
      * their disks may be from before a claim, and the publisher has to go on in a new edition.
      *
      * @param others the words of those that answered
-     * @return whether the claim is now known; a publisher that is known to be overtaken is refused either way
+     * @return whether the term is now known; a publisher that is known to be overtaken is refused either way
      */
-    boolean confirm(int title, int publishersClaim, List<Word> others) throws IOException {
+    boolean confirm(int title, int publishersTerm, List<Word> others) throws IOException {
         others.forEach(word -> widen(title, word.circle));
-        raise(title, others.stream().mapToInt(Word::claim).max().orElse(0));
-        if (publishersClaim < claim(title)) {
+        raise(title, others.stream().mapToInt(Word::term).max().orElse(0));
+        if (publishersTerm < term(title)) {
             throw overtaken(title);
         }
         return others.stream().anyMatch(Word::vouches);
     }
 
-    /** Stores a publisher's segments as {@link OriginStore#put} does, unless a later claim has been made. */
-    List<Long> put(List<Segment> segments, int claim) throws IOException {
+    /** Stores a publisher's segments as {@link OriginStore#put} does, unless a later term has been claimed. */
+    List<Long> put(List<Segment> segments, int term) throws IOException {
         Lock shared = writes.readLock();
         shared.lock();
         try {
             store.admit(segments);
             for (int title : titles(segments)) {
-                if (claim < claim(title)) {
+                if (term < term(title)) {
                     throw overtaken(title);
                 }
             }
             List<Long> written = store.putAdmitted(segments);
-            onStored(segments, claim);
+            onStored(segments, term);
             return written;
         } finally {
             shared.unlock();
         }
     }
 
-    /** Stores what another origin has just taken from a publisher. That is how a new or emptied origin learns the claim. */
-    void putCopies(List<Segment> segments, int claim) throws IOException {
+    /** Stores what another origin has just taken from a publisher. That is how a new or emptied origin learns the term. */
+    void putCopies(List<Segment> segments, int term) throws IOException {
         store.put(segments);
-        onStored(segments, claim);
+        onStored(segments, term);
     }
 
-    /** For parts, which cannot wait for the disk. Publishers keep their keys apart, so one that slips through takes none. */
-    void refuseIfKnownOvertaken(int title, int claim) {
-        if (claim < knownClaims.getOrDefault(title, 0)) {
-            throw overtaken(title);
-        }
-    }
-
-    /** Grants each claim once. No write of an earlier claim is under way when it returns, or begins afterwards. */
-    void claim(int title, int claim) throws IOException {
+    /** Grants each term once. No write of an earlier term is under way when it returns, or begins afterwards. */
+    void claim(int title, int term) throws IOException {
         Lock alone = writes.writeLock();
         alone.lock();
         try {
-            if (!raise(title, claim)) {
+            if (!raise(title, term)) {
                 throw overtaken(title);
             }
         } finally {
@@ -138,18 +127,18 @@ final class Fence {
 
     Word word(int title, int origins) throws IOException {
         return new Word(
-                claim(title),
+                term(title),
                 vouches(title),
                 origins,
                 store.disk().list(() -> store.newest(title)),
                 circles.getOrDefault(title, 0L));
     }
 
-    private void onStored(List<Segment> segments, int claim) throws IOException {
+    private void onStored(List<Segment> segments, int term) throws IOException {
         for (Segment segment : segments) {
             long key = SegmentCodec.key(segment);
-            if (claim > 0) {
-                raise(SegmentKey.title(key), claim);
+            if (term > 0) {
+                raise(SegmentKey.title(key), term);
             }
             if (SegmentKey.track(key) == TrackLayout.INDEX_TRACK) {
                 vouched.add(SegmentKey.title(key));
@@ -157,24 +146,20 @@ final class Fence {
         }
     }
 
-    private synchronized boolean raise(int title, int claim) throws IOException {
-        boolean isLater = claim > claim(title);
+    private synchronized boolean raise(int title, int term) throws IOException {
+        boolean isLater = term > term(title);
         if (isLater) {
-            byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(claim).array();
+            byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(term).array();
             store.disk().write(() -> DurableFiles.write(store.termFile(title), bytes));
-            knownClaims.put(title, claim);
         }
         return isLater;
     }
 
     /** A file that is cut short counts as lost, like the rest of a disk. */
-    private int claim(int title) throws IOException {
-        Integer before = knownClaims.get(title); // A claim that is raised meanwhile stays.
+    private int term(int title) throws IOException {
         Path file = store.termFile(title);
         byte[] stored = store.disk().readForWrite(() -> Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
-        int claim = stored.length == Integer.BYTES ? ByteBuffer.wrap(stored).getInt() : 0;
-        knownClaims.compute(title, (_, now) -> now == null || now.equals(before) ? Integer.valueOf(claim) : now);
-        return claim;
+        return stored.length == Integer.BYTES ? ByteBuffer.wrap(stored).getInt() : 0;
     }
 
     static List<Integer> titles(List<Segment> segments) {

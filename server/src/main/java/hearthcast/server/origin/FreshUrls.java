@@ -22,12 +22,12 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a link, or if its URL has expired, the one that the title's documents now list for the same file. Either way it
+ * Follows a link, or if its URL has expired, the one that the title's manifests now list for the same file. Either way it
  * gives only the bytes that were signed. Fresh URLs expire too, so they are not stored, and only those of the titles that were
  * read last are kept. Thread-safe; reads block.
  */
 final class FreshUrls {
-    /** Every read may be billed. So documents are read no more often than this, or than the next if they were of no use. */
+    /** Every read may be billed. So manifests are read no more often than this, or than the next if they were of no use. */
     private static final Duration AFTER_USE = Duration.ofSeconds(1);
 
     private static final Duration AFTER_NO_USE = Duration.ofSeconds(5);
@@ -50,7 +50,7 @@ final class FreshUrls {
         byte[] get() throws IOException;
     }
 
-    /** One reading of a title's documents. It goes on when the viewer who began it has given up. */
+    /** One reading of a title's manifests. It goes on when the viewer who began it has given up. */
     private final class Reading {
         final SourceAccess access;
         final FutureTask<Relisted> task;
@@ -180,7 +180,7 @@ final class FreshUrls {
 
     private byte[] checked(SourceLink link, byte[] content) throws Changed {
         readBytes.add(content.length);
-        if (!link.stated().matches(content)) {
+        if (!link.claim().matches(content)) {
             throw new Changed(link);
         }
         return content;

@@ -30,7 +30,7 @@ record HeldEditions(SegmentFiles files, LinkFiles links, Verifier verifier) {
             Map.Entry<Long, SourceLink> first = links.readBlock(block).firstEntry();
             if (first != null) {
                 SourceLink link = first.getValue();
-                return !link.stated().nonce().equals(wanted) && isSigned(link.manifest(), link.key());
+                return !link.claim().nonce().equals(wanted) && isSigned(link.manifest(), link.key());
             }
         }
         return false;
@@ -38,7 +38,7 @@ record HeldEditions(SegmentFiles files, LinkFiles links, Verifier verifier) {
 
     /** The lowest key goes last, so that what a crash leaves is found again. */
     void deleteOtherThan(int title, Nonce wanted) throws IOException {
-        links.deleteUnless(title, link -> link.stated().nonce().equals(wanted));
+        links.deleteUnless(title, link -> link.claim().nonce().equals(wanted));
         for (int track : files.tracks(title).reversed()) {
             for (int sequence : files.sequences(title, track).reversed()) {
                 long key = SegmentKey.of(title, track, sequence);

@@ -6,7 +6,6 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.transport.media.TitleCipher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ final class Inheritance {
             // This directory may be behind, and a later edition may need this one.
             needed.add(title.id());
             List<Integer> ofName = isKept.test(title.id()) ? earlier.getOrDefault(title.name(), List.of()) : List.of();
-            TitleIndex index = ofName.isEmpty() ? null : newestIndex(store, title);
+            TitleIndex index = ofName.isEmpty() ? null : newestIndex(store, title.id());
             if (index == null) {
                 needed.addAll(ofName);
             } else {
@@ -50,12 +49,11 @@ final class Inheritance {
     }
 
     /** An old one errs on the safe side, since an edition inherits only at its start. */
-    static @Nullable TitleIndex newestIndex(OriginStore store, Title title) {
+    static @Nullable TitleIndex newestIndex(OriginStore store, int title) {
         try {
-            NavigableSet<Long> keys = store.stock(title.id(), TrackLayout.INDEX_TRACK);
+            NavigableSet<Long> keys = store.stock(title, TrackLayout.INDEX_TRACK);
             Segment newest = keys.isEmpty() ? null : store.read(keys.last());
-            byte[] index = newest == null ? null : TitleCipher.open(title, keys.last(), newest.content());
-            return index == null ? null : TitleIndex.fromBytes(index);
+            return newest == null ? null : TitleIndex.fromBytes(newest.content());
         } catch (IOException _) {
             return null;
         }

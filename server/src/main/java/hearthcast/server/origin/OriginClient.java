@@ -1,16 +1,17 @@
 package hearthcast.server.origin;
 
 import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Sites;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.Sites;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
@@ -91,7 +92,6 @@ public final class OriginClient implements AutoCloseable {
     private final OriginAddresses addresses;
     private final OriginWatch watch;
     private final SecondCopies secondCopies;
-    private final PartUploads parts;
     private final long openedNs = System.nanoTime();
     private final Headway headway = new Headway(System::nanoTime);
     private final SliceSize sliceSize = new SliceSize();
@@ -104,8 +104,7 @@ public final class OriginClient implements AutoCloseable {
 
     private OriginClient(ClusterDir cluster) {
         addresses = new OriginAddresses(cluster.spec().origins());
-        watch = new OriginWatch(cluster.asOperator(), addresses);
-        parts = new PartUploads(watch);
+        watch = new OriginWatch(AdminClient.operator(cluster), addresses);
         secondCopies = new SecondCopies(watch, Runtime.getRuntime().maxMemory() / 4);
     }
 
@@ -143,27 +142,22 @@ public final class OriginClient implements AutoCloseable {
     }
 
     /**
-     * The same once it is listed. Throws {@link Superseded} if a later claim has been {@linkplain #claim claimed}, and
-     * {@link ClaimUnknown} if no origin can tell.
+     * The same once it is listed. Throws {@link Superseded} if a later term has been {@linkplain #claim claimed}, and
+     * {@link TermUnknown} if no origin can tell.
      */
-    public void putInTerm(List<Segment> signed, int claim) throws IOException {
+    public void putInTerm(List<Segment> signed, int term) throws IOException {
         try {
-            put(signed, "&listed=1&term=" + claim, _ -> {}, false, call -> onAny(titleOf(signed), SLOW_WRITE, call));
+            put(signed, "&listed=1&term=" + term, _ -> {}, false, call -> onAny(titleOf(signed), SLOW_WRITE, call));
             secondCopies.keep(signed);
         } catch (IOException e) {
             String failures = String.valueOf(e.getMessage());
-            throw failures.contains(Fence.UNCONFIRMED) ? new ClaimUnknown(failures) : e;
+            throw failures.contains(Fence.UNCONFIRMED) ? new TermUnknown(failures) : e;
         } catch (BadInput refusal) {
             if (isOvertaken(refusal)) {
                 throw new Superseded();
             }
             throw refusal;
         }
-    }
-
-    /** On return one of their edition's keepers has them in memory. Throws {@link Superseded} as {@link #putInTerm} does. */
-    public void putParts(List<Segment> signed, int claim) throws IOException {
-        parts.send(candidates(keepers(titleOf(signed))), SegmentCodec.encode(signed), claim);
     }
 
     /**
@@ -174,7 +168,7 @@ public final class OriginClient implements AutoCloseable {
         return claim(title, 0);
     }
 
-    /** Claims the last claim that there is. */
+    /** Claims the last term that there is. */
     public @Nullable Claim seal(int title) throws IOException {
         return claim(title, Integer.MAX_VALUE);
     }
@@ -188,15 +182,15 @@ public final class OriginClient implements AutoCloseable {
             circle = among(named);
             before = Keepers.bits(circle) == named ? wordOfAll(circle, "GET", path) : List.of();
         }
-        int latest = before.stream().mapToInt(Fence.Word::claim).max().orElse(Integer.MAX_VALUE);
+        int latest = before.stream().mapToInt(Fence.Word::term).max().orElse(Integer.MAX_VALUE);
         if (latest == Integer.MAX_VALUE) {
             return null;
         }
-        int claim = Math.max(leastTerm, latest + 1);
-        List<Fence.Word> after = wordOfAll(circle, "PUT", path + "&term=" + claim);
+        int term = Math.max(leastTerm, latest + 1);
+        List<Fence.Word> after = wordOfAll(circle, "PUT", path + "&term=" + term);
         return after.isEmpty() || !isWhole(circle, after)
                 ? null
-                : new Claim(claim, byTrack(after.stream().flatMap(word -> word.newest().stream())));
+                : new Claim(term, byTrack(after.stream().flatMap(word -> word.newest().stream())));
     }
 
     private static boolean isWhole(List<Server> circle, List<Fence.Word> words) {
@@ -257,7 +251,7 @@ public final class OriginClient implements AutoCloseable {
         }
     }
 
-    static boolean isOvertaken(BadInput refusal) {
+    private static boolean isOvertaken(BadInput refusal) {
         return String.valueOf(refusal.getMessage()).endsWith(Fence.OVERTAKEN);
     }
 

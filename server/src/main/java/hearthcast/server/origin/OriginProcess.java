@@ -1,7 +1,9 @@
 package hearthcast.server.origin;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.common.process.FolderLock;
@@ -16,18 +18,17 @@ import hearthcast.core.origin.Origin;
 import hearthcast.daemon.LoopWatch;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.OriginShare;
 import hearthcast.server.scheduler.Hosted;
 import hearthcast.server.scheduler.Wiring;
-import hearthcast.server.sender.Endpoint;
-import hearthcast.server.sender.Pacer;
-import hearthcast.server.sender.Uploaders;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Verifier;
 import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.Endpoint;
 import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.Pacer;
+import hearthcast.transport.net.Uploaders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -90,7 +91,6 @@ public final class OriginProcess implements AutoCloseable {
     private final Janitor janitor;
     private final DiskWatch disk;
     private final StalledChannels channels = new StalledChannels(this::content);
-    private final PartStore parts = new PartStore(Runtime.getRuntime().maxMemory() / 16, System::nanoTime);
     private final PartialUploads partials =
             new PartialUploads(Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
 
@@ -110,7 +110,7 @@ public final class OriginProcess implements AutoCloseable {
             throws IOException {
         this.resources = resources;
         shrink = hooks.shrink();
-        AdminServer admin = resources.add(cluster.startAdmin(me));
+        AdminServer admin = resources.add(AdminServer.start(cluster, me));
         OriginRoutes.serve(admin, new Intake(Runtime.getRuntime().maxMemory()), () -> routes);
         resources.add(FolderLock.take(dataDir));
         loop = resources.add(new Loop("origin"));
@@ -121,15 +121,14 @@ public final class OriginProcess implements AutoCloseable {
         store = resources.add(
                 new OriginStore(dataDir.resolve("segments"), verifier, directory::manifestKeys, ids(directory)));
         disk = store.disk();
-        OriginWatch watch = resources.add(new OriginWatch(cluster.asServer(), me, () -> othersThan(me)));
+        OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), me, () -> othersThan(me)));
         OtherOrigins peers = new OtherOrigins(watch);
         own = new OwnChannels(me, () -> directory.spec().origins(), watch);
         channels.serve(admin, own, peers);
         repair = new Repair(store, directory::listing, peers, own, this::onStored);
         cache = new SourceCache(dataDir.resolve("cache"), verifier, directory::manifestKeys, cacheBytes);
         sources = new Sources(store, peers, directory::listing, relister, System::nanoTime);
-        reads = resources.add(
-                new ReadThrough(store, parts, cache, sources, verifier, peers, repair, directory::catalog, own));
+        reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair, directory::catalog, own));
         janitor = new Janitor(store, cache);
 
         Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
@@ -176,7 +175,7 @@ public final class OriginProcess implements AutoCloseable {
         admin.health("chores", chores::problem);
         report(admin);
         TitleFaults.serve(admin, repair, sources);
-        routes = new OriginRoutes(store, parts, directory, peers, repair, partials, own, channels, this::onStored);
+        routes = new OriginRoutes(store, directory, peers, repair, partials, own, channels, this::onStored);
         admin.ready();
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
@@ -313,7 +312,6 @@ public final class OriginProcess implements AutoCloseable {
     /** Deletes what nobody needs. */
     private Duration sweep() throws IOException {
         partials.forgetAbandoned();
-        parts.forgetOld();
         janitor.sweep(directory.listing());
         return SWEEP_EVERY;
     }
@@ -371,8 +369,6 @@ public final class OriginProcess implements AutoCloseable {
                 "origin_read_through_bytes",
                 "Live segments fetched from their keepers, for viewers.",
                 reads.live()::fetchedBytes);
-        metrics.gauge(
-                "origin_parts_bytes", "Memory that the newest parts of low-latency channels take.", parts::heldBytes);
         metrics.gauge("origin_channels_kept", "Live editions that it stores and announces.", () -> liveTitles.size());
         metrics.counter("origin_segments_repaired", "Segments fetched from other origins.", repair::repaired);
         metrics.gauge(

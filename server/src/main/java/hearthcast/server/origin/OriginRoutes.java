@@ -37,8 +37,6 @@ final class OriginRoutes {
     static final String SEGMENTS = "/origin/segments";
     static final String SLICE = "/origin/slice";
     static final String HANDED = "/origin/handed";
-    static final String PARTS = "/origin/parts";
-    static final String PART_COPIES = "/origin/part-copies";
     static final String TITLE = "/origin/title";
     static final String MANIFESTS = "/origin/manifests";
     static final String HASHES = "/origin/hashes";
@@ -79,8 +77,6 @@ final class OriginRoutes {
     }
 
     private final OriginStore store;
-    private final PartStore parts;
-    private final PartIntake partIntake;
     private final Fence fence;
     private final DirectorySync directory;
     private final OtherOrigins peers;
@@ -96,7 +92,6 @@ final class OriginRoutes {
 
     OriginRoutes(
             OriginStore store,
-            PartStore parts,
             DirectorySync directory,
             OtherOrigins peers,
             Repair repair,
@@ -106,8 +101,6 @@ final class OriginRoutes {
             LongConsumer onStored) {
         this.store = store;
         this.fence = new Fence(store);
-        this.parts = parts;
-        this.partIntake = new PartIntake(parts, directory.verifier(), fence, own, peers, onStored);
         this.directory = directory;
         this.peers = peers;
         this.repair = repair;
@@ -137,14 +130,6 @@ final class OriginRoutes {
                 MAX_UPLOAD_BYTES,
                 intake::handed,
                 writing(routes, OriginRoutes::putHanded));
-        admin.route("PUT", PARTS, Access.ADMIN, MAX_UPLOAD_BYTES, intake::parts, on(routes, OriginRoutes::putParts));
-        admin.route(
-                "PUT",
-                PART_COPIES,
-                Access.SERVER,
-                MAX_UPLOAD_BYTES,
-                intake::parts,
-                on(routes, OriginRoutes::putPartCopies));
         admin.route("DELETE", SEGMENTS, Access.ADMIN, small, writing(routes, OriginRoutes::trim));
         admin.route("DELETE", TITLE, Access.ADMIN, small, writing(routes, OriginRoutes::purge));
         admin.route("GET", MANIFESTS, Access.SERVER, small, reading(routes, OriginRoutes::manifests));
@@ -158,7 +143,6 @@ final class OriginRoutes {
         admin.route(
                 "PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, intake::copy, writing(routes, OriginRoutes::putCopies));
         admin.route("POST", COPIES, Access.SERVER, small, intake::answer, reading(routes, OriginRoutes::copies));
-        admin.route("GET", PART_COPIES, Access.SERVER, small, on(routes, OriginRoutes::partCopy));
         admin.route(
                 "PUT", LINKS, Access.ADMIN, MAX_UPLOAD_BYTES, intake::upload, writing(routes, OriginRoutes::putLinks));
         admin.route("GET", LINKS, Access.SERVER, small, reading(routes, OriginRoutes::summary));
@@ -204,7 +188,7 @@ final class OriginRoutes {
         return whole == null ? held : take(whole, request, held);
     }
 
-    /** Without a claim they were confirmed earlier, and say nothing of who writes the edition now. */
+    /** Without a term they were confirmed earlier, and say nothing of who writes the edition now. */
     private AdminReply putCopies(AdminRequest request) throws IOException {
         List<Segment> segments = decode(request.body());
         if (request.optional("term") == null) {
@@ -213,7 +197,7 @@ final class OriginRoutes {
         }
         long circle = request.optional("circle") == null ? own.with(peers.all()) : request.number("circle");
         Fence.titles(segments).forEach(title -> fence.widen(title, circle));
-        fence.putCopies(segments, claimOf(request));
+        fence.putCopies(segments, term(request));
         segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
         return AdminReply.empty();
     }
@@ -279,7 +263,7 @@ final class OriginRoutes {
 
     /** If its keepers are all gone, the publisher goes on in a new edition, which has others. */
     private void handOver(int title, byte[] body, AdminRequest request) throws IOException {
-        String query = "?term=" + claimOf(request) + (request.optional("listed") == null ? "" : "&listed=1");
+        String query = "?term=" + term(request) + (request.optional("listed") == null ? "" : "&listed=1");
         try {
             peers.handOver(own.keepers(title), HANDED + query, body);
         } catch (IOException e) {
@@ -290,58 +274,37 @@ final class OriginRoutes {
     /** It is taken even if this origin's directory names other keepers, so that nothing goes round in a circle. */
     private AdminReply putHanded(AdminRequest request) throws IOException {
         List<Segment> segments = decode(request.body());
-        storeAndShare(onlyTitle(segments), true, segments, request.body(), request);
-        return AdminReply.empty();
-    }
-
-    private AdminReply putParts(AdminRequest request) throws IOException {
-        List<Segment> sent = decode(request.body());
-        partIntake.take(onlyTitle(sent), sent, request.body(), claimOf(request));
-        return AdminReply.empty();
-    }
-
-    private AdminReply putPartCopies(AdminRequest request) throws IOException {
-        List<Segment> sent = decode(request.body());
-        partIntake.takeCopies(onlyTitle(sent), sent, claimOf(request));
-        return AdminReply.empty();
-    }
-
-    private AdminReply partCopy(AdminRequest request) {
-        return AdminReply.bytes(SegmentCodec.encode(
-                parts.read(request.number("key")).join().stream().toList()));
-    }
-
-    private static int onlyTitle(List<Segment> segments) {
         List<Integer> titles = Fence.titles(segments);
         if (titles.size() != 1) {
             throw new BadInput("give segments of one title");
         }
-        return titles.getFirst();
+        storeAndShare(titles.getFirst(), true, segments, request.body(), request);
+        return AdminReply.empty();
     }
 
-    /** If no keeper vouches, they may all be new, and the claim is with those that kept the edition before. */
-    private boolean confirms(int title, int claim, long circle) throws IOException {
+    /** If no keeper vouches, they may all be new, and the term is with those that kept the edition before. */
+    private boolean confirms(int title, int term, long circle) throws IOException {
         List<Server> keepers = own.otherKeepers(title);
         List<Server> rest = peers.reachable().stream()
                 .filter(peer -> !keepers.contains(peer))
                 .toList();
-        return fence.confirm(title, claim, peers.words(keepers, title, circle, LIVE_PATIENCE))
-                || fence.confirm(title, claim, peers.words(rest, title, circle, LIVE_PATIENCE));
+        return fence.confirm(title, term, peers.words(keepers, title, circle, LIVE_PATIENCE))
+                || fence.confirm(title, term, peers.words(rest, title, circle, LIVE_PATIENCE));
     }
 
     /** Stores first, so that what this origin refuses goes no further. */
     private void storeAndShare(int title, boolean isLive, List<Segment> segments, byte[] body, AdminRequest request)
             throws IOException {
-        int claim = claimOf(request);
+        int term = term(request);
         List<Server> others = isLive ? own.otherKeepers(title) : peers.all();
         long circle = fence.widen(title, own.with(others));
-        if (request.optional("listed") != null && !fence.vouches(title) && !confirms(title, claim, circle)) {
+        if (request.optional("listed") != null && !fence.vouches(title) && !confirms(title, term, circle)) {
             throw new IOException("title id " + title + Fence.UNCONFIRMED);
         }
-        List<Long> written = fence.put(segments, claim);
+        List<Long> written = fence.put(segments, term);
         uploading.touch(title);
         try {
-            String path = COPIES + "?term=" + claim + "&circle=" + fence.widen(title, circle);
+            String path = COPIES + "?term=" + term + "&circle=" + fence.widen(title, circle);
             peers.share(others, path, body, isLive(title) ? LIVE_PATIENCE : PATIENCE);
         } catch (BadInput taken) {
             store.retract(written);
@@ -466,7 +429,7 @@ final class OriginRoutes {
     }
 
     private AdminReply claim(AdminRequest request) throws IOException {
-        disk.write(() -> fence.claim(Arguments.title(request), claimOf(request)));
+        disk.write(() -> fence.claim(Arguments.title(request), term(request)));
         return word(request);
     }
 
@@ -508,7 +471,7 @@ final class OriginRoutes {
                 stalled.frozenIds()));
     }
 
-    private static int claimOf(AdminRequest request) {
+    private static int term(AdminRequest request) {
         return request.optional("term") == null ? 0 : Arguments.upTo(request, "term", Integer.MAX_VALUE);
     }
 

@@ -83,7 +83,7 @@ final class OriginStore implements AutoCloseable {
     /** An empty file for each title that was purged. Without a nonce, nothing could tell new bytes from a box's old ones. */
     private final Path tombstones;
 
-    private final Path claims;
+    private final Path terms;
     private final DiskWatch disk = new DiskWatch(System::nanoTime);
     private final Verifier verifier;
     private final Ids ids;
@@ -107,7 +107,7 @@ final class OriginStore implements AutoCloseable {
         this.links = new LinkFiles(folder);
         this.tombstones = folder.resolve("purged");
         this.damaged = new DamageMarks(folder.resolve("damaged"));
-        this.claims = folder.resolve("terms");
+        this.terms = folder.resolve("terms");
         this.verifier = verifier;
         this.ids = ids;
         this.editions = new HeldEditions(files, links, verifier);
@@ -259,7 +259,7 @@ final class OriginStore implements AutoCloseable {
             List<SourceLink> newer = new ArrayList<>();
             for (SourceLink link : sent.links()) {
                 SourceLink old = stored.get(link.key());
-                if (old != null && !old.stated().nonce().equals(link.stated().nonce())) {
+                if (old != null && !old.claim().nonce().equals(link.claim().nonce())) {
                     old = null;
                 }
                 if (old != null && !Manifest.stateTheSame(old.manifest(), link.manifest())) {
@@ -276,7 +276,7 @@ final class OriginStore implements AutoCloseable {
                 links.write(newer);
             });
         }
-        refuseIfPurged(sent.links().getFirst().stated());
+        refuseIfPurged(sent.links().getFirst().claim());
     }
 
     void takeNewer(int title, Links.Permit theirs) throws IOException {
@@ -472,9 +472,9 @@ final class OriginStore implements AutoCloseable {
         damaged(title).subSet(SegmentKey.of(title, track, 0), floor).forEach(damaged::remove);
     }
 
-    /** Where the {@link Fence} keeps a title's claim. */
+    /** Where the {@link Fence} keeps a title's term. */
     Path termFile(int title) {
-        return claims.resolve(Integer.toString(title));
+        return terms.resolve(Integer.toString(title));
     }
 
     boolean isTrimmed(long key) {
@@ -615,7 +615,7 @@ final class OriginStore implements AutoCloseable {
         return new IOException("title id " + title + " belongs to another edition, by this origin's directory");
     }
 
-    static BadInput taken(long key) {
+    private static BadInput taken(long key) {
         return new BadInput("segment " + SegmentKey.format(key) + TAKEN);
     }
 

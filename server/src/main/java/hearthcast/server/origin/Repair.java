@@ -329,7 +329,7 @@ final class Repair {
 
     private void learnKeys(Title title) {
         TitleIndex index =
-                title.live() || keysByTitle.containsKey(title.id()) ? null : Inheritance.newestIndex(store, title);
+                title.live() || keysByTitle.containsKey(title.id()) ? null : Inheritance.newestIndex(store, title.id());
         if (index != null) {
             keysByTitle.put(
                     title.id(),

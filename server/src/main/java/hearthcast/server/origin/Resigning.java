@@ -1,10 +1,10 @@
 package hearthcast.server.origin;
 
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.Signer;
 import hearthcast.transport.media.Verifier;

@@ -21,11 +21,11 @@ public record SourceLink(byte[] manifest, Location location, long stamp) {
     }
 
     /** What the manifest claims, unverified. */
-    Manifest stated() {
+    Manifest claim() {
         return Objects.requireNonNull(Manifest.parse(manifest));
     }
 
     long key() {
-        return stated().segment();
+        return claim().segment();
     }
 }

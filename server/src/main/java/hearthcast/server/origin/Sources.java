@@ -206,7 +206,7 @@ final class Sources {
 
     private byte[] readInTime(SourceLink link, SourceAccess access) throws IOException {
         Location place = link.location();
-        int size = link.stated().size();
+        int size = link.claim().size();
         String host = place.url().getAuthority();
         boolean isSlow = slowHosts.contains(host);
         Duration limit = (isSlow ? SHORTEST_LIMIT_IF_SLOW : SHORTEST_LIMIT).plusSeconds(size / SLOWEST_BYTES_PER_S);
@@ -215,7 +215,7 @@ final class Sources {
         long startNs = clockNs.getAsLong();
         BooleanSupplier isLate = () -> clockNs.getAsLong() - startNs > limit.toNanos();
         FutureTask<byte[]> read = new FutureTask<>(() -> fresh.read(
-                link, access, () -> client.readChecked(place.url(), place.offset(), size, link.stated()::matches)));
+                link, access, () -> client.readChecked(place.url(), place.offset(), size, link.claim()::matches)));
         Thread.startVirtualThread(read);
         try {
             return OriginWatch.await(read, isLate);

@@ -1,7 +1,7 @@
 package hearthcast.server.origin;
 
 import hearthcast.client.cluster.Server;
-import hearthcast.server.cluster.Sites;
+import hearthcast.client.cluster.Sites;
 import java.util.List;
 import java.util.Map;
 

@@ -1,14 +1,13 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.Claim;
@@ -59,9 +58,6 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** By id. One stays as it was begun, claimed or first found, so nothing is signed for an edition that has taken its id since. */
     private final Map<Integer, Nonce> nonces = new ConcurrentHashMap<>();
 
-    /** The ids of those editions that are not live. */
-    private final Set<Integer> onDemand = ConcurrentHashMap.newKeySet();
-
     /** The drafts that each upload resumes. */
     private final Map<Integer, List<Integer>> resumed = new ConcurrentHashMap<>();
 
@@ -82,7 +78,6 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     @Override
     public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
         int id = draw(name, fingerprint, inPlace);
-        onDemand.add(id);
         // The second look is dear in a library's upload, and it alone shows which drafts are this one's now.
         if (!fingerprint.isEmpty()
                 && !otherDrafts(listing(), id, draft -> draft.name().equals(name))
@@ -141,9 +136,6 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private @Nullable Title found(@Nullable Title title) {
         if (title != null) {
             nonces.putIfAbsent(title.id(), title.nonce());
-            if (!title.live()) {
-                onDemand.add(title.id());
-            }
         }
         return title;
     }
@@ -189,31 +181,16 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     @Override
     public int standbys(int title) throws IOException {
-        var page = listingNow().pageOf(title);
-        Title listed = page.titles().get(title);
-        // Standbys of 0.4.0 do not make themselves known, and can write only where there is no nonce.
-        if (listed != null && listed.nonce().isNone()) {
-            return Publication.UNCOUNTED;
-        }
-        Publication publication = page.publications().get(title);
+        Publication publication = listingNow().pageOf(title).publications().get(title);
         return publication == null ? 0 : publication.standbys();
     }
 
     @Override
-    public void put(SequencedMap<Long, byte[]> segments, int claimNumber) throws IOException {
-        origins.putInTerm(signListed(segments), claimNumber);
-    }
-
-    @Override
-    public void putParts(SequencedMap<Long, byte[]> parts, int claimNumber) throws IOException {
-        origins.putParts(signListed(parts), claimNumber);
-    }
-
-    private List<Segment> signListed(SequencedMap<Long, byte[]> segments) throws Superseded {
+    public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
         if (segments.keySet().stream().anyMatch(key -> isOfOtherEdition(key, nonce(SegmentKey.title(key))))) {
             throw new Superseded();
         }
-        return sign(segments);
+        origins.putInTerm(sign(segments), term);
     }
 
     @Override
@@ -341,18 +318,6 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         }
     }
 
-    @Override
-    public void listHeld(Title title, Key key) throws IOException {
-        listedVersion.accumulateAndGet(control.commitHeld(asListed(title), key), Math::max);
-    }
-
-    @Override
-    public Key key(Title title) throws IOException {
-        return title.embargo().isHeld()
-                ? control.heldKey(title.id())
-                : title.embargo().key();
-    }
-
     /** Every live edition that is listed from now on announces so many viewers. */
     public void expect(int viewers) {
         expectedViewers = viewers;
@@ -432,10 +397,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     private Segment sign(Signer signer, long key, byte[] content) {
-        int title = SegmentKey.title(key);
-        return onDemand.contains(title)
-                ? signer.signOnDemand(key, nonce(title), content)
-                : signer.sign(key, nonce(title), content);
+        return signer.sign(key, nonce(SegmentKey.title(key)), content);
     }
 
     /** A channel does not wait for control, so this goes by its last word. */

@@ -4,7 +4,6 @@ import hearthcast.BadInput;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.protocol.auth.Key;
 import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.Claim;
 import hearthcast.server.origin.SourceLink;
@@ -73,14 +72,11 @@ public interface Destination {
     /**
      * Signs and stores contents by segment key. Durable on return, and safe to repeat. It waits out no failure.
      *
-     * @param claimNumber that of a {@link #claim}, or 0 for an edition's first publisher
+     * @param term that of a {@link #claim}, or 0 for an edition's first publisher
      * @throws hearthcast.server.origin.Superseded if there has been a later claim
-     * @throws hearthcast.server.origin.ClaimUnknown if that cannot be told
+     * @throws hearthcast.server.origin.TermUnknown if that cannot be told
      */
-    void put(SequencedMap<Long, byte[]> segments, int claimNumber) throws IOException;
-
-    /** Signs live parts, and returns once an origin has them in memory. Throws as {@link #put} does. */
-    void putParts(SequencedMap<Long, byte[]> parts, int claimNumber) throws IOException;
+    void put(SequencedMap<Long, byte[]> segments, int term) throws IOException;
 
     /** The same for a live edition that has yet to be listed, which nobody else can have claimed. */
     default void putUnlisted(SequencedMap<Long, byte[]> segments) throws IOException {
@@ -155,16 +151,6 @@ public interface Destination {
 
     /** The same for an edition that carries on another's programme. Throws {@link hearthcast.server.origin.Superseded} if that has changed. */
     void list(Title title, Predecessor after) throws IOException;
-
-    /** The same for one that is under an embargo, and has been encrypted with this key. */
-    default void listHeld(Title title, Key key) throws IOException {
-        throw new BadInput("this destination cannot hold titles");
-    }
-
-    /** What a listed edition is encrypted with, even while it is held. {@link Key#ZERO} if it is not, or the key is lost. */
-    default Key key(Title title) throws IOException {
-        return title.embargo().key();
-    }
 
     /** Returns once players can find what has been listed. */
     default void awaitPlayers() throws IOException {}

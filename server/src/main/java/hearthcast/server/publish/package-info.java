@@ -1,4 +1,4 @@
-/** Where a publisher sends what it has signed. */
+/** Reads a packager's HLS output from a folder and turns it into a title's signed segments, on demand or live. */
 @NullMarked
 package hearthcast.server.publish;
 

@@ -2,10 +2,10 @@ package hearthcast.server.scheduler;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.scheduler.TitleReport;
-import hearthcast.server.cluster.ClusterDir;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class SchedulerClient implements AutoCloseable {
         schedulers = spec.regions().stream()
                 .flatMap(region -> region.schedulers().stream())
                 .toList();
-        http = cluster.asOperator();
+        http = AdminClient.operator(cluster);
     }
 
     public List<TitleReport> explainTitle(int title) {

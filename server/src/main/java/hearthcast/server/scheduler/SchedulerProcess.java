@@ -1,5 +1,6 @@
 package hearthcast.server.scheduler;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.common.process.Resources;
@@ -8,7 +9,6 @@ import hearthcast.core.scheduler.Shard;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.FleetHealth;
 import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
@@ -38,7 +38,7 @@ public final class SchedulerProcess implements AutoCloseable {
     private SchedulerProcess(Resources resources, ClusterDir cluster, Server me, Path dataDir, Wiring wiring)
             throws IOException {
         this.resources = resources;
-        AdminServer admin = resources.add(cluster.startAdmin(me));
+        AdminServer admin = resources.add(AdminServer.start(cluster, me));
         admin.route("GET", EXPLAIN_TITLE, Access.SERVER, request -> {
             int title = Arguments.upTo(request, "id", SegmentKey.MAX_TITLES - 1);
             return explain(shard -> shard.explainTitle(title));
@@ -53,9 +53,8 @@ public final class SchedulerProcess implements AutoCloseable {
         directory.awaitChecked();
         playedFromCaches = directory::playedFromCaches;
         int region = cluster.spec().regionIndex(me.region());
-        IspSeries isps = new IspSeries(admin.metrics());
         for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
-            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring, isps)));
+            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring)));
         }
         directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
         admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);

@@ -19,8 +19,6 @@ final class ShardHost implements AutoCloseable {
     /** A busy shard reads in batches, since a wake-up costs more than a decision. An answer waits at most this long. */
     private static final int READ_EVERY_US = 2_000;
 
-    private static final long COUNT_ISPS_EVERY_US = 1_000_000;
-
     private final Loop loop;
     private final DatagramSocket socket;
     private final int region;
@@ -28,20 +26,11 @@ final class ShardHost implements AutoCloseable {
     private final DirectorySync directory;
     private final AdminServer admin;
     private final Wiring wiring;
-    private final IspSeries isps;
 
     private @Nullable Shard shard;
     private volatile int index = -1;
 
-    ShardHost(
-            Server me,
-            int region,
-            int local,
-            DirectorySync directory,
-            AdminServer admin,
-            Wiring wiring,
-            IspSeries isps) {
-        this.isps = isps;
+    ShardHost(Server me, int region, int local, DirectorySync directory, AdminServer admin, Wiring wiring) {
         this.region = region;
         this.local = local;
         this.directory = directory;
@@ -87,13 +76,7 @@ final class ShardHost implements AutoCloseable {
 
     private void step(RecentCounts recent) {
         recent.step();
-
         loop.after(RecentCounts.STEP_US, () -> step(recent));
-    }
-
-    private void countIsps(Shard running) {
-        isps.add(running.pollIspBytes());
-        loop.after(COUNT_ISPS_EVERY_US, () -> countIsps(running));
     }
 
     private void moveTo(int place) {
@@ -110,7 +93,6 @@ final class ShardHost implements AutoCloseable {
             RecentCounts recent = new RecentCounts(shard.counters());
             recent.reportTo(admin.metrics(), Integer.toString(local));
             step(recent);
-            countIsps(shard);
         }
     }
 }

@@ -125,22 +125,6 @@ final class Answer implements AutoCloseable {
         return body;
     }
 
-    /** Whether it is sent in chunks and as it is, so that its bytes can be used as they come, and its end is certain. */
-    boolean isStreamed() {
-        return length() < 0 && !isCompressed() && !isUnframed();
-    }
-
-    /** In place of {@link #body}, which waits for enough bytes to judge. Closing it closes the answer. */
-    InputStream unjudgedBody() {
-        watch(1);
-        return new FilterInputStream(new Counted()) {
-            @Override
-            public void close() throws IOException {
-                Answer.this.close();
-            }
-        };
-    }
-
     @Override
     public void close() throws IOException {
         closed = true;

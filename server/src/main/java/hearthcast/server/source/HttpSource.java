@@ -169,7 +169,7 @@ public final class HttpSource {
     public Body whole(URI file, int maxBytes, FileRole role) throws IOException {
         return request(
                 file,
-                role != FileRole.DOCUMENT,
+                role != FileRole.MANIFEST,
                 url -> toItsEnd(url, role, answer -> {
                     byte[] bytes = answer.body(role).readNBytes(maxBytes + 1);
                     if (bytes.length > maxBytes) {
@@ -177,18 +177,6 @@ public final class HttpSource {
                     }
                     return new Body(answer.url(), bytes, answer.stat(bytes.length));
                 }));
-    }
-
-    /** A file that is sent while it is made. The caller judges its format, and closes it. */
-    public InputStream asItComes(URI file) throws IOException {
-        return request(file, false, url -> {
-            Answer answer = client.get(url, null, false);
-            if (!answer.isStreamed()) {
-                answer.close();
-                throw new Refused("its server does not send it in chunks while it is made", 0);
-            }
-            return answer.unjudgedBody();
-        });
     }
 
     /** Exactly these bytes, of a file that has this size or {@link #ANY_SIZE}. */
@@ -244,9 +232,9 @@ public final class HttpSource {
 
     /** Reads a whole file. An answer that was cut short must not pass for one. */
     private Body toItsEnd(URI url, FileRole role, Reading reading) throws IOException {
-        try (Answer answer = client.get(url, null, role == FileRole.DOCUMENT)) {
+        try (Answer answer = client.get(url, null, role == FileRole.MANIFEST)) {
             Body body = reading.of(answer);
-            if (answer.isUnframed() && !takesUnframed && !(role == FileRole.DOCUMENT && marksItsEnd(body.bytes))) {
+            if (answer.isUnframed() && !takesUnframed && !(role == FileRole.MANIFEST && marksItsEnd(body.bytes))) {
                 throw new Refused(
                         "its answer has neither a Content-Length nor chunks, so one that breaks off would look whole;"
                                 + " have the server send either, or give --accept-unframed",
@@ -256,8 +244,8 @@ public final class HttpSource {
         }
     }
 
-    private static boolean marksItsEnd(byte[] document) {
-        String text = new String(document, ISO_8859_1).stripTrailing();
+    private static boolean marksItsEnd(byte[] manifest) {
+        String text = new String(manifest, ISO_8859_1).stripTrailing();
         return text.endsWith("#EXT-X-ENDLIST") || text.endsWith("</MPD>");
     }
 

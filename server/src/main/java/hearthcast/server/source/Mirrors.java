@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Places that hold the same files, such as an MPD's several BaseURLs. The one that last failed is asked last. Thread-safe. */
 final class Mirrors {
-    /** A live document may name new ones, with new tokens, in every update. */
+    /** A live manifest may name new ones, with new tokens, in every update. */
     private static final int MOST = 4096;
 
     /** Likewise. Only the latest two are still added. */

@@ -63,16 +63,16 @@ public record SourceAccess(
         }
     }
 
-    /** A top document, with the publisher's options that decide what it is named and which files it has. */
+    /** A top manifest, with the publisher's options that decide what it is named and which files it has. */
     public record Top(URI url, String keys, boolean publicUrls) {}
 
     /**
      * What the publisher learnt from the source, and origins need in order to read it too.
      *
-     * @param entrances the documents that set the cookies, and may renew them
+     * @param entrances the manifests that set the cookies, and may renew them
      * @param mirrors groups of places that hold the same files
      * @param ownQueries what the publisher adds to URLs, which no mirror on another site may get
-     * @param tops where fresh URLs are listed; none if a top document is local
+     * @param tops where fresh URLs are listed; none if a top manifest is local
      */
     public record Session(
             List<Cookies.Cookie> cookies,

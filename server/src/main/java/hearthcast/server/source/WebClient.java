@@ -49,7 +49,7 @@ final class WebClient {
     private final Patience patience;
     private final Cookies cookies;
 
-    /** The documents whose answers set cookies. */
+    /** The manifests whose answers set cookies. */
     private final Set<URI> entrances;
 
     private long enteredMs;
@@ -70,10 +70,10 @@ final class WebClient {
     }
 
     /** An answer with the file or, if a range was asked for, a 206 or 416. If it is denied, cookies are renewed first. */
-    Answer get(URI url, @Nullable String range, boolean document) throws IOException {
+    Answer get(URI url, @Nullable String range, boolean manifest) throws IOException {
         String before = cookies.header(url, "");
         try {
-            return follow(url, range, document);
+            return follow(url, range, manifest);
         } catch (Refused e) {
             if (!e.isDenial() || entrances.isEmpty()) {
                 throw e;
@@ -82,7 +82,7 @@ final class WebClient {
             if (cookies.header(url, "").equals(before)) {
                 throw e;
             }
-            return follow(url, range, document);
+            return follow(url, range, manifest);
         }
     }
 
@@ -103,7 +103,7 @@ final class WebClient {
         enteredMs = cookies.header(denied, "").equals(sent) ? System.currentTimeMillis() : enteredMs;
     }
 
-    private Answer follow(URI start, @Nullable String range, boolean document) throws IOException {
+    private Answer follow(URI start, @Nullable String range, boolean manifest) throws IOException {
         URI url = start;
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
             if (!access.allows(url)) {
@@ -116,7 +116,7 @@ final class WebClient {
             HttpResponse<InputStream> response = send(url, range);
             for (String cookie : response.headers().allValues("Set-Cookie")) {
                 cookies.set(url, cookie);
-                if (document && entrances.size() < MOST_ENTRANCES) {
+                if (manifest && entrances.size() < MOST_ENTRANCES) {
                     entrances.add(start);
                 }
             }

@@ -1,10 +1,8 @@
-import { $, Chart, el, mbps, number, percent, size, stat } from "./page.js";
+import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
 import {
   BUDGET_MS, MOST_LOWERED, capUsed, capWords, wholeCap, connections, decisionMs, follow, lagMs, loweredShare, played, refusals,
   refusedShare, shareFrom, strains, supply,
 } from "./verdict.js";
-import { drawViewing } from "./viewing.js";
-import { drawIsps } from "./isps.js";
 
 const LEAST_SPAN_S = 120;
 const MOST_SPAN_S = 600;
@@ -71,6 +69,7 @@ function drawTiles(all, f, region) {
 
 function drawSavings(all, f) {
   const bytes = (source) => f[`total_scheduler_played_bytes.${source}`];
+  const size = (amount) => (amount >= 1e9 ? number(amount / 1e9, " GB") : number(amount / 1e6, " MB"));
   const share = (source) => `${percent(bytes(source) / (bytes("peer") + bytes("central") + bytes("fallback")))} of the three`;
   const handovers = f.total_scheduler_fallback_handovers;
   $("#savings").replaceChildren(
@@ -195,8 +194,6 @@ function draw() {
   $("#regions tbody").replaceChildren(...rows.map((name) => regionRow(name, figuresOf(now, name))));
   $("#regions").querySelectorAll("a")[focused]?.focus({ preventScroll: true });
   $("#routers tbody").replaceChildren(...routerRows(figures));
-  drawIsps(figures);
-  drawViewing(rows.map((name) => [name ?? "All regions", figuresOf(now, name)]), figures);
   drawCharts(region);
   drawServers();
 

@@ -119,5 +119,3 @@ export class Chart {
     }));
   }
 }
-
-export const size = (bytes) => (bytes >= 1e9 ? number(bytes / 1e9, " GB") : number(bytes / 1e6, " MB"));

@@ -14,6 +14,7 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Series;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.tls.Authority;
@@ -23,7 +24,6 @@ import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Counters;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -64,7 +64,7 @@ class AdminServerTest {
     @BeforeEach
     void start() throws IOException {
         cluster = NewCluster.init(temp.resolve("ours"), spec, 1);
-        admin = cluster.startAdmin(me);
+        admin = AdminServer.start(cluster, me);
         admin.route("GET", "/servers", Access.SERVER, _ -> AdminReply.json("for servers"));
         admin.route("GET", "/operators", Access.ADMIN, _ -> AdminReply.json("for operators"));
     }
@@ -76,8 +76,8 @@ class AdminServerTest {
 
     @Test
     void theTokenOpensEverythingAndTheCertificateOnlyServersRoutes() throws IOException {
-        try (AdminClient operator = cluster.asOperator();
-                AdminClient server = cluster.asServer()) {
+        try (AdminClient operator = AdminClient.operator(cluster);
+                AdminClient server = AdminClient.server(cluster)) {
             assertThat(operator.get(me, "/operators", String.class)).isEqualTo("for operators");
             assertThat(operator.get(me, "/servers", String.class)).isEqualTo("for servers");
             assertThat(server.get(me, "/servers", String.class)).isEqualTo("for servers");
@@ -96,7 +96,7 @@ class AdminServerTest {
         });
         standIn.setHttpsConfigurator(new HttpsConfigurator(cluster.tls().context()));
         standIn.start();
-        try (AdminClient operator = cluster.asOperator()) {
+        try (AdminClient operator = AdminClient.operator(cluster)) {
             operator.send(taken, "GET", "/status", new byte[0]);
         } finally {
             standIn.stop(0);
@@ -126,7 +126,7 @@ class AdminServerTest {
             }
         });
         standIn.start();
-        try (AdminClient operator = cluster.asOperator()) {
+        try (AdminClient operator = AdminClient.operator(cluster)) {
             assertThatThrownBy(() -> operator.send(taken, "GET", "/status", new byte[0]))
                     .isInstanceOf(Unauthorized.class);
         } finally {
@@ -200,7 +200,7 @@ class AdminServerTest {
 
     @Test
     void aHostThatRanInitWithTheSameSeedIsAMember() throws IOException {
-        try (AdminClient peer = NewCluster.init(temp.resolve("twin"), spec, 1).asServer()) {
+        try (AdminClient peer = AdminClient.server(NewCluster.init(temp.resolve("twin"), spec, 1))) {
             assertThat(peer.get(me, "/servers", String.class)).isEqualTo("for servers");
         }
     }
@@ -214,7 +214,7 @@ class AdminServerTest {
                 10,
                 request -> AdminReply.text(request.query("say") + request.body().length));
 
-        try (AdminClient client = cluster.asOperator()) {
+        try (AdminClient client = AdminClient.operator(cluster)) {
             assertThat(client.send(me, "PUT", "/echo?say=" + AdminClient.encode("a&b=é "), new byte[10]))
                     .asString(UTF_8)
                     .isEqualTo("a&b=é 10");
@@ -238,7 +238,7 @@ class AdminServerTest {
                     throw new IOException("lost the lead");
                 }));
 
-        try (AdminClient client = cluster.asOperator()) {
+        try (AdminClient client = AdminClient.operator(cluster)) {
             assertThatThrownBy(() -> client.open(me, "/export").readAllBytes()).isInstanceOf(IOException.class);
         }
     }
@@ -273,7 +273,7 @@ class AdminServerTest {
             return AdminReply.empty();
         });
 
-        try (AdminClient client = cluster.asOperator().withTimeout(Duration.ofMillis(300))) {
+        try (AdminClient client = AdminClient.operator(cluster).withTimeout(Duration.ofMillis(300))) {
             assertThatThrownBy(() -> client.get(me, "/stuck", String.class))
                     .hasMessageContaining("no answer in 300 ms");
         }
@@ -281,7 +281,7 @@ class AdminServerTest {
 
     @Test
     void aRouteThatAStartingServerLacksIsWorthAnotherTry() {
-        try (AdminClient client = cluster.asOperator()) {
+        try (AdminClient client = AdminClient.operator(cluster)) {
             assertThatThrownBy(() -> client.get(me, "/later", String.class))
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining("still starting");

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Ed25519;
 import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.KeyFolder;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
 import hearthcast.server.bootstrap.NewCluster;

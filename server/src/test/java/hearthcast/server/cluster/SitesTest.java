@@ -3,7 +3,9 @@ package hearthcast.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Sites;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
@@ -14,7 +15,6 @@ import hearthcast.client.cluster.ServerLayout;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.process.Resources;
-import hearthcast.server.cluster.ClusterFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;

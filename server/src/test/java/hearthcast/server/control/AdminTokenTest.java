@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.AdminToken;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.cli.KeyCommands;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -32,7 +32,7 @@ class AdminTokenTest {
     @Test
     void aRunningClientReachesEveryServerWhileTheyRestartOneAtATime() throws Exception {
         try (TestCluster cluster = new TestCluster(folder);
-                AdminClient running = cluster.dir().asOperator()) {
+                AdminClient running = AdminClient.operator(cluster.dir())) {
             replaceToken(cluster.dir());
             cluster.stopControl(0);
             cluster.startControl();
@@ -49,7 +49,7 @@ class AdminTokenTest {
             replaceToken(cluster.dir());
             cluster.stopControl();
             cluster.startControl();
-            try (AdminClient running = cluster.dir().asOperator()) {
+            try (AdminClient running = AdminClient.operator(cluster.dir())) {
                 Files.delete(cluster.dir().path().resolve("keys/admin.token"));
                 assertThat(new CommandLine(new KeyCommands.RotateKeys())
                                 .execute(

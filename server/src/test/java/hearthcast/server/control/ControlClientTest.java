@@ -2,12 +2,12 @@ package hearthcast.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Resources;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +65,7 @@ class ControlClientTest {
 
     private void replica(int index, DoubleSupplier leads, Runnable beforeAnswering) throws IOException {
         AdminServer admin =
-                running.add(cluster.startAdmin(cluster.spec().controls().get(index)));
+                running.add(AdminServer.start(cluster, cluster.spec().controls().get(index)));
         admin.metrics().gauge("replica_leader", "1 while it leads.", leads);
         admin.route("POST", ControlServer.COMMAND, Access.ADMIN, _ -> {
             beforeAnswering.run();

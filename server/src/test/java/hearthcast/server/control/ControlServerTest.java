@@ -5,11 +5,12 @@ import static hearthcast.server.control.TestCluster.originShareOf;
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
@@ -22,8 +23,6 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
 import hearthcast.server.control.TestCluster.Follower;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -48,10 +47,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
 
 @Timeout(180)
-@Execution(CONCURRENT)
 class ControlServerTest {
     @TempDir
     Path temp;
@@ -453,7 +450,7 @@ class ControlServerTest {
         Enrolment.credentials(join, "north", temp.resolve("asleep"));
         control.revoke(bad.id());
         control.prepareEpoch();
-        cluster.awaitReplicas(control.useEpoch(1, 0));
+        awaitReplicas(control.useEpoch(1, 0));
 
         Credentials renewed = Enrolment.rekey(join, temp.resolve("good"));
         assertThat(renewed).isEqualTo(control.listing().keyring().credentials(good.id()));
@@ -463,7 +460,7 @@ class ControlServerTest {
         assertThatThrownBy(() -> Enrolment.rekey(join, temp.resolve("bad"))).hasMessageContaining("revoked");
 
         control.setEnrolmentToken("replaced");
-        cluster.awaitReplicas(control.retireEpochs(false));
+        awaitReplicas(control.retireEpochs(false));
         assertThat(new Mac().useHomeKey(control.listing().keyring(), 0, good.id()))
                 .isFalse();
         Files.delete(temp.resolve("asleep/identity.pass")); // As for the thief of a master key.
@@ -473,7 +470,7 @@ class ControlServerTest {
         assertThat(temp.resolve("late")).doesNotExist();
 
         try (AdminClient box = AdminClient.of(join.tls(), join.enrolmentToken());
-                AdminClient operator = dir.asOperator()) {
+                AdminClient operator = AdminClient.operator(dir)) {
             Credentials guess = new Credentials(good.id(), 1, new Key(1, 2));
             assertThatThrownBy(() -> box.post(join.controls().getFirst().resolve(Enrolment.REKEY), guess, String.class))
                     .hasMessageContaining("key is wrong");
@@ -501,7 +498,7 @@ class ControlServerTest {
                 enrolledBefore(new Command.RetireKeepingReceipts(), "a").getFirst();
         List<Path> off = enrolledBefore(new Command.RetireRoutinely(), "honest", "revoked", "borrower", "late");
         long honest = Enrolment.credentials(dir.join(), null, off.get(0)).id();
-        cluster.awaitReplicas(control.revoke(
+        awaitReplicas(control.revoke(
                 Enrolment.credentials(dir.join(), null, off.get(1)).id()));
         Files.write(
                 off.get(2).resolve("identity.pass"),
@@ -513,13 +510,13 @@ class ControlServerTest {
         assertThatThrownBy(() -> Enrolment.rekey(dir.join(), off.get(2))).hasMessageContaining("retired");
         assertThatThrownBy(() -> Enrolment.rekey(dir.join(), ofOldRelease)).hasMessageContaining("retired");
 
-        cluster.awaitReplicas(control.retireEpochs(true));
+        awaitReplicas(control.retireEpochs(true));
         assertThatThrownBy(() -> Enrolment.rekey(dir.join(), off.get(3))).hasMessageContaining("retired");
     }
 
     @Test
     void everyReplicaEnrolsAndNoIdIsGivenTwice() throws Exception {
-        cluster.awaitReplicas(control.listing().version());
+        awaitReplicas(control.listing().version());
         var application = new Enrolment.Application(dir.join().enrolmentToken(), "");
         List<Long> ids = new CopyOnWriteArrayList<>();
         try (AdminClient home = AdminClient.home(dir.trust());
@@ -555,8 +552,15 @@ class ControlServerTest {
         }
         control.prepareEpoch();
         control.useEpoch(control.listing().settings().keys().nextEpoch(), 0);
-        cluster.awaitReplicas(control.change(retirement));
+        awaitReplicas(control.change(retirement));
         return folders;
+    }
+
+    private void awaitReplicas(long version) throws Exception {
+        eventually(
+                "every replica has the change",
+                () -> control.awaitServers(version, Duration.ofSeconds(1)).stream()
+                        .noneMatch(server -> server.role() == Role.CONTROL));
     }
 
     private Server scheduler() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
@@ -13,7 +14,6 @@ import hearthcast.client.directory.Publication;
 import hearthcast.client.directory.RetiredKey;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
@@ -22,7 +22,6 @@ import hearthcast.core.catalog.Track;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
 import hearthcast.server.bootstrap.ClusterBuilder;
-import hearthcast.server.cluster.ClusterFile;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -71,20 +70,6 @@ class ControlStateTest {
                         .refusal())
                 .endsWith(Predecessor.CHANGED);
         assertThat(run(new Command.StandBy(first)).refusal()).contains("replaced");
-    }
-
-    @Test
-    void aControlThatMayHaveLostChangesVouchesForNoCountOfStandbys() {
-        Title channel = new Title(begin("tv", ""), "tv", title(0, "tv").tracks(), true, 0, 0);
-        run(new Command.Publish(channel));
-        Title next = title(begin("tv", ""), "tv");
-        ControlState.View before = state.view();
-        run(new Command.SetBack(1));
-        run(new Command.Resume(before.version(), before.settings(), 1L << 50, 70, 1L << 33, List.of(), Set.of()));
-
-        assertThat(run(new Command.Publish(next, Optional.of(new Predecessor(channel.id(), 1))))
-                        .refusal())
-                .endsWith(Predecessor.CHANGED);
     }
 
     @Test
@@ -608,30 +593,6 @@ class ControlStateTest {
         }
         assertThat(twin.view()).isEqualTo(state.view());
         assertThat(twin.losses()).isEqualTo(state.losses());
-    }
-
-    @Test
-    void aHeldTitlesKeyIsInBackupsAndInNoDirectoryUntilItsRelease() {
-        Key key = new Key(123_456_789, 987_654_321);
-        Nonce nonce = new Nonce(1, 2);
-        int id = (int) run(new Command.Begin("film", "", false, nonce)).value();
-        run(new Command.PublishHeld(title(id, "film").withNonce(nonce).withEmbargo(Embargo.until(5_000)), key));
-        run(new Command.ReleaseDue());
-        run(new Command.SetPopularity(Map.of("film", 0.5)));
-        assertThat(run(new Command.Publish(title(begin("film", ""), "film"))).refusal())
-                .contains("awaits its release");
-        assertThat(Json.MAPPER.writeValueAsString(state.view())).doesNotContain("123456789");
-
-        ControlState restored = ControlState.fromBackup(
-                Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(state.toBackup(1_000)), ControlState.Image.class));
-        apply(
-                restored,
-                0,
-                new Command.Resume(state.view().version(), settings(), 9, 70, 1L << 33, List.of(), Set.of()));
-        apply(restored, 0, new Command.Release("film", 0));
-
-        assertThat(restored.view().pages().get(0).titles().get(id).embargo().key())
-                .isEqualTo(key);
     }
 
     private static ClusterBuilder builder() {

@@ -2,14 +2,14 @@ package hearthcast.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.KeyFolder;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.common.process.Resources;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.KeyFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

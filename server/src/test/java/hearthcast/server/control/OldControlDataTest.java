@@ -2,6 +2,8 @@ package hearthcast.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Excerpt;
 import hearthcast.client.directory.HomeDirectory;
@@ -13,8 +15,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.raft.StateMachine;
 import hearthcast.raft.StoppedReplica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
 import hearthcast.server.migrate.Migration;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -8,40 +8,82 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
-import hearthcast.core.catalog.Embargo;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Key;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.TestCaches;
+import hearthcast.server.publish.ClusterDestination;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
-/** What a restored control takes from the servers that it can hear. */
-class RecallTest extends RecallStage {
+/** A control that has been set back, among servers that have not. */
+@Timeout(180)
+class RecallTest {
+    private static final long STATED_CAP = 5_000_000;
+    private static final String OLD_CDN = "https://old.example/a/";
+    private static final String NEW_CDN = "https://new.example/a/";
+
+    private final Resources running = new Resources();
+
+    @TempDir
+    Path temp;
+
+    private TestCluster cluster;
+    private ControlClient control;
+    private Path backup;
+
+    @BeforeEach
+    void start() throws IOException {
+        cluster = running.add(new TestCluster(temp.resolve("cluster")));
+        control = cluster.control();
+        backup = temp.resolve("backup");
+    }
+
+    @AfterEach
+    void stop() {
+        running.close();
+    }
+
     @Test
     void aRestoreOutranksAWrongCalendarLosesNoKeyAndRevivesNothing() throws Exception {
         JoinFile join = cluster.dir().join();
@@ -75,64 +117,160 @@ class RecallTest extends RecallStage {
     }
 
     @Test
-    void aRestoreCancelsTheReleaseOfAnEditionThatHasBeenWithdrawnSince() throws Exception {
-        cluster.followAll(running);
-        Embargo tomorrow =
-                Embargo.until(System.currentTimeMillis() + Duration.ofDays(1).toMillis());
-        for (String name : List.of("kept", "pulled", "recut")) {
-            hold(name, tomorrow);
-        }
-        ControlBackup.save(control, backup);
-        hold("recut", tomorrow);
-        inForce(control.unpublish("pulled"));
-
-        cluster.restoreControl(backup);
-
-        Embargo cancelled = Embargo.until(Embargo.UNTIL_TOLD);
-        assertThat(List.of("kept", "pulled", "recut"))
-                .map(control.listing()::titleNamed)
-                .extracting(Title::embargo)
-                .containsExactly(tomorrow.suspended(), cancelled, cancelled);
-    }
-
-    @Test
-    void noTimeThatMayHaveBeenPutOffComesBackFromABackupOrAnOldDisk() throws Exception {
-        long tomorrowMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
-        hold("film", Embargo.until(tomorrowMs));
-        hold("confirmed", Embargo.until(tomorrowMs));
-        ControlBackup.save(control, backup);
-        control.release("film", tomorrowMs + 1);
-        Server away = cluster.dir().spec().origins().getFirst();
-        TestCaches.plant(control.listing(), cluster.dir().dataDir(away), true);
-        control.release("film", tomorrowMs + Duration.ofDays(30).toMillis());
-
-        cluster.restoreControl(backup);
-        control.resume(STATED_CAP);
-        assertThat(embargoOf("film")).isEqualTo(new Embargo(Embargo.UNTIL_TOLD, Key.ZERO, tomorrowMs));
-
-        control.release("confirmed", tomorrowMs);
-        running.add(cluster.follow(away));
-        eventually("the late server is heard", () -> embargoOf("film").suspendedMs() != tomorrowMs);
-        assertThat(embargoOf("film")).isEqualTo(new Embargo(Embargo.UNTIL_TOLD, Key.ZERO, tomorrowMs + 1));
-        assertThat(embargoOf("confirmed")).isEqualTo(Embargo.until(tomorrowMs));
-    }
-
-    private Embargo embargoOf(String name) throws IOException {
-        return control.listing().titleNamed(name).embargo();
-    }
-
-    private void hold(String name, Embargo embargo) throws IOException {
-        Title title = TestCluster.title(control.allocateTitles(1), name);
-        control.commitHeld(title.withNonce(new Nonce(1, title.id())).withEmbargo(embargo), new Key(1, title.id()));
-    }
-
-    @Test
     void aRestoreThatNoServerCanTellOfIdsSkipsAWholeCatalogue() throws Exception {
         ControlBackup.save(control, backup);
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
 
         assertThat(control.begin("first", "", false)).isGreaterThan(CatalogRules.MAX_PUBLISHED);
+    }
+
+    @Test
+    void aServerOrHomeThatWasAwayDuringARestoreFollowsOnItsReturn() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server away = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        ServerSettings was = control.listing().settings();
+        ServerSettings rotated = was.with(new AdmissionKeys(Map.of(1, new Key(1, 2)), 1, 0, Set.of(), "", List.of()));
+        TestCaches.plant(farAhead(rotated), cluster.dir().dataDir(away), true);
+        cluster.restoreControl(backup);
+        try (ControlClient hasty = new ControlClient(cluster.dir(), Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> hasty.setPeerUpload(false)).hasMessageContaining("waiting for the other servers");
+        }
+        List<Server> others = cluster.dir().spec().servers().stream()
+                .filter(server -> server.role() == Role.LEDGER || server.role() == Role.SCHEDULER)
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<TestCluster.Follower>> empty = others.stream()
+                    .map(server -> threads.submit(() -> cluster.follow(server)))
+                    .toList();
+            control.resume(STATED_CAP);
+            for (Future<TestCluster.Follower> started : empty) {
+                running.add(started.get());
+            }
+        }
+        control.setPeerUpload(false);
+
+        DirectorySync back = running.add(cluster.follow(away)).sync();
+        eventually("it follows control", () -> !back.topology().peerUpload());
+        assertThat(control.listing().settings().keys().epoch()).isOne();
+
+        TestCaches.plant(farAhead(was), temp.resolve("home"), false);
+        HomeDirectory home = running.add(HomeDirectory.start(join, 0, temp.resolve("home")));
+        control.load(List.of(TestCluster.title(0, "after")));
+        eventually("a home that was ahead of every server follows", () -> home.titleNamed("after") != null);
+    }
+
+    @Test
+    void whatOnlyTheLastServerToReturnKnowsComesBackInForceBesideLaterChanges() throws Exception {
+        JoinFile join = cluster.dir().join();
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long banned = Enrolment.credentials(join, null, temp.resolve("banned")).id();
+        control.load(List.of(TestCluster.title(0, "film"), TestCluster.title(1, "illegal")));
+        ControlBackup.save(control, backup);
+        try (Resources stale = new Resources()) {
+            cluster.followAll(stale);
+        }
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            control.useEpoch(1, 0);
+            control.revoke(banned);
+            control.purge("illegal");
+            control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            control.change(new Command.Expire(List.of(0)));
+            control.leaveOut(5);
+            long version = control.setCap(500_000);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.stopControl();
+        DirectorySync stale = null;
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() == Role.LEDGER || server.role() == Role.SCHEDULER) {
+                stale = running.add(cluster.follow(server)).sync();
+            }
+        }
+        cluster.restoreControl(backup);
+        control.resume(1_000_000L);
+        control.leaveOut(7);
+        control.commit(TestCluster.title(control.allocateTitles(1), "since"));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+        assertThat(back.originCapBytesPerS()).isLessThanOrEqualTo(originShareOf(1_000_000));
+        inForce(control.listing().version());
+        for (DirectorySync server : List.of(back, stale)) {
+            ServerSettings settings = server.listing().settings();
+            assertThat(settings.cap().bytesPerS()).isEqualTo(1_000_000);
+            assertThat(settings.leftOutPpm()).isEqualTo(7);
+            assertThat(settings.keys().epoch()).isOne();
+            assertThat(server.get().isRevoked(banned)).isTrue();
+            assertThat(server.listing().titles()).extracting(Title::name).containsExactly("film", "since");
+            assertThat(server.titleNamed("film").id()).isEqualTo(2);
+        }
+        eventually("it has its share", () -> back.originCapBytesPerS() == originShareOf(1_000_000));
+    }
+
+    @Test
+    void aLoweredCapHoldsThroughARestoreWhileTheOnlyServerThatKeptItsDiskIsAway() throws Exception {
+        ControlBackup.save(control, backup);
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        for (Server server : dir.spec().servers()) {
+            if (server.role() == Role.SCHEDULER || (server.role() == Role.LEDGER && server.index() > 0)) {
+                beginEmpty(server);
+            }
+        }
+        DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
+
+        cluster.restoreControl(backup);
+        try (ControlClient impatient = new ControlClient(dir, Duration.ofSeconds(10))) {
+            assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+        }
+        running.add(cluster.follow(dir.spec().ledgers().getFirst()));
+        origin.awaitListed();
+
+        assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(originShareOf(1_000_000));
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void emptiedServersThatCopyOneOldDiskDoNotOutnumberAServerThatIsAway() throws Exception {
+        ControlBackup.save(control, backup);
+        Listing old = control.listing();
+        try (Resources before = new Resources()) {
+            cluster.followAll(before);
+            inForce(control.setCap(1_000_000));
+        }
+        cluster.stopControl();
+        ClusterDir dir = cluster.dir();
+        Server stale = dir.spec().regions().getFirst().schedulers().getFirst();
+        Server away = dir.spec().ledgers().getFirst();
+        TestCaches.plant(old, dir.dataDir(stale), true);
+        running.add(cluster.follow(stale));
+        List<DirectorySync> copiers = new ArrayList<>();
+        for (Server server : dir.spec().servers()) {
+            if (!List.of(Role.CONTROL, Role.ORIGIN).contains(server.role())
+                    && !List.of(stale, away).contains(server)) {
+                copiers.add(beginEmpty(server));
+            }
+        }
+        DirectorySync origin = beginEmpty(dir.spec().origins().getFirst());
+        for (DirectorySync copier : copiers) {
+            copier.awaitListed();
+        }
+
+        cluster.restoreControl(backup);
+        try (ControlClient impatient = new ControlClient(dir, Duration.ofSeconds(10))) {
+            assertThatThrownBy(impatient::listing).isInstanceOf(IOException.class);
+        }
+        running.add(cluster.follow(away));
+        origin.awaitListed();
+
+        assertThat(origin.originCapBytesPerS()).isLessThanOrEqualTo(originShareOf(1_000_000));
+        assertThat(control.listing().settings().cap().bytesPerS()).isEqualTo(1_000_000);
     }
 
     @Test
@@ -199,12 +337,34 @@ class RecallTest extends RecallStage {
     }
 
     @Test
+    void aNameKeepsItsLaterEditionIfTheBackupsIsGone() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        Title channel = TestCluster.title(2, "channel");
+        control.load(List.of(
+                TestCluster.title(0, "purged"),
+                TestCluster.title(1, "kept"),
+                new Title(2, "channel", channel.tracks(), true, 0, 0)));
+        ControlBackup.save(control, backup);
+        for (String name : List.of("purged", "kept", "channel")) {
+            control.commit(TestCluster.title(control.allocateTitles(1), name));
+        }
+        control.change(new Command.Expire(List.of(0)));
+        inForce(control.listing().version());
+
+        cluster.restoreControl(backup);
+        inForce(control.listing().version());
+        assertThat(Stream.of("purged", "kept", "channel")
+                        .map(name -> server.titleNamed(name).id()))
+                .containsExactly(3, 1, 5);
+    }
+
+    @Test
     void aServerThatCannotCheckItsCopyIsUnhealthyUntilItCan() throws Exception {
         List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
         cluster.follow(schedulers.getFirst()).close();
         cluster.stopControl();
         running.add(cluster.follow(schedulers.getFirst()));
-        try (AdminClient admin = cluster.dir().asOperator()) {
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
             Callable<String> problems = () -> admin.get(schedulers.getFirst(), "/status", ServerStatus.class)
                     .problems()
                     .toString();
@@ -270,6 +430,123 @@ class RecallTest extends RecallStage {
     }
 
     @Test
+    void aLateServerOverrulesNothingThatWasSetSinceAndNoEpochBeginsWithoutIt() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long home = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("home"))
+                .id();
+        control.load(List.of(TestCluster.title(0, "early"), TestCluster.title(1, "late")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.revoke(home);
+            control.leaveOut(5);
+            long version = control.fallbacks(Map.of("early", OLD_CDN, "late", OLD_CDN));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.reinstate(home);
+        control.leaveOut(0);
+        long version = control.fallbacks(Map.of("late", NEW_CDN));
+        assertThatThrownBy(control::prepareEpoch).hasMessageContaining(origin.name());
+
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+
+        eventually("the origin is heard", () -> control.listing().fallback(0) != null);
+        inForce(Math.max(version, control.listing().version()));
+        assertThat(server.listing().pageOf(0).fallbacks()).isEqualTo(Map.of(0, OLD_CDN, 1, NEW_CDN));
+        assertThat(server.listing().settings().leftOutPpm()).isZero();
+        assertThat(server.get().isRevoked(home)).isFalse();
+        rotate(1);
+    }
+
+    @Test
+    void aLateServerUndoesNeitherAPublishOfTheSameBytesNorTheEndOfADrain() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        Server scheduler =
+                cluster.dir().spec().regions().getFirst().schedulers().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.drain(scheduler, true);
+            long version = control.purge("film");
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.drain(scheduler, false);
+        int again = control.allocateTitles(1);
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir(), control)) {
+            assertThat(destination.isInDoubt(0)).isTrue();
+            control.commit(TestCluster.title(again, "film"));
+            assertThat(destination.isInDoubt(again)).isFalse();
+        }
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.titleNamed("film") != null);
+        assertThat(back.titleNamed("film").id()).isEqualTo(again);
+        assertThat(back.listing().settings().drained()).isEmpty();
+    }
+
+    @Test
+    void aLateServerBringsBackItsOwnDrainAndUndoBesideThoseMadeSince() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        List<Server> schedulers = cluster.dir().spec().regions().getFirst().schedulers();
+        long pardoned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("pardoned"))
+                .id();
+        long relapsed = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("relapsed"))
+                .id();
+        control.revoke(pardoned);
+        control.revoke(relapsed);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.reinstate(pardoned);
+            control.reinstate(relapsed);
+            long version = control.drain(schedulers.getFirst(), true);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.drain(schedulers.getLast(), false);
+        control.revoke(relapsed);
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> !back.listing().settings().gaps().isEmpty());
+        assertThat(back.listing().settings().keys().revoked()).containsExactly(relapsed);
+        assertThat(back.listing().settings().drained())
+                .containsExactly(schedulers.getFirst().name());
+    }
+
+    @Test
+    void controlFetchesWhatALateServerKnowsThoughThatCannotFindIt() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        Server scheduler = was.regions().getFirst().schedulers().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(scheduler)) {
+            long version = control.setPeerUpload(false);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                was.origins(),
+                was.ledgers(),
+                TestCluster.builder().build().controls());
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
+        cluster.restoreControl(backup);
+        ControlClient operator =
+                running.add(new ControlClient(ClusterDir.open(cluster.dir().path()), Duration.ofSeconds(60)));
+        operator.resume(STATED_CAP);
+        operator.apply(moved);
+
+        // With the file that it was started with.
+        running.add(cluster.follow(scheduler));
+
+        eventually("it is heard", () -> !operator.listing().settings().peerUpload());
+    }
+
+    @Test
     void aServerThatMovedAfterTheBackupIsNotAwaitedAtItsOldAddress() throws Exception {
         ClusterSpec was = cluster.dir().spec();
         ControlBackup.save(control, backup);
@@ -285,12 +562,66 @@ class RecallTest extends RecallStage {
         for (Server server : moved.servers().stream()
                 .filter(one -> one.role() != Role.CONTROL)
                 .toList()) {
-            running.add(DirectorySync.start(dir, server, dir.dataDir(server), running.add(dir.startAdmin(server))));
+            running.add(
+                    DirectorySync.start(dir, server, dir.dataDir(server), running.add(AdminServer.start(dir, server))));
         }
 
         cluster.restoreControl(backup);
 
         assertThat(control.listing().settings().spec()).isEqualTo(moved);
+    }
+
+    @Test
+    void aLateServerPurgesNeitherAResumedUploadNorAnEditionThatHasTakenAnIdOfItsOwn() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        Nonce nonce = new Nonce(1, 2);
+        control.begin("film", "same bytes", false, new Nonce(1, 1));
+        ControlBackup.save(control, backup);
+        int reused = control.allocateTitles(1_000_000) + 1_000_000;
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.commit(TestCluster.title(control.allocateTitles(1), "gone"));
+            control.purge("gone");
+            long version = control.purge("film");
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.commit(TestCluster.title(control.begin("film", "same bytes", false, nonce), "film")
+                .withNonce(nonce));
+        control.allocateTitles(reused - control.allocateTitles(1) - 1);
+        long version = control.commit(TestCluster.title(control.allocateTitles(1), "new"));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.titleNamed("film")).isNotNull();
+        assertThat(back.titleNamed("new").id()).isEqualTo(reused);
+        assertThat(back.isPurged(reused)).isFalse();
+    }
+
+    @Test
+    void aLateServerWithAForcedEpochBringsNoStolenKeyBack() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.prepareEpoch();
+            long version = control.useEpoch(2, 0);
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.retireEpochs(true);
+        // What was done while the origin was away must outlast another restore too.
+        Path second = temp.resolve("second");
+        ControlBackup.save(control, second);
+        cluster.restoreControl(second);
+        control.resume(STATED_CAP);
+
+        running.add(cluster.follow(origin));
+        eventually("it is heard", () -> control.listing().settings().keys().epoch() == 2);
+        assertThat(control.listing().settings().keys().masters()).containsOnlyKeys(1, 2);
     }
 
     @Test
@@ -304,12 +635,9 @@ class RecallTest extends RecallStage {
                 image.nextTitle(),
                 image.nextSerial(),
                 image.enrolled(),
-                image.ispPieces(),
-                image.heldKeys(),
                 image.outcomes(),
                 image.backedUpMs() - Duration.ofDays(30).toMillis(),
-                image.losses(),
-                image.devices());
+                image.losses());
         cluster.restoreControl(Files.write(
                 temp.resolve("older"), ControlBackup.encode(cluster.dir().clusterId(), older)));
         long first = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("first"))
@@ -341,6 +669,25 @@ class RecallTest extends RecallStage {
     }
 
     @Test
+    void aPurgeCoversAnEditionThatOnlyALateServerKnew() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        long version = control.purge("film");
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.isPurged(1)).isTrue();
+    }
+
+    @Test
     void aServerFindsAControlThatWasRestoredOnNewHostsByItsOwnFile() throws Exception {
         ClusterSpec was = cluster.dir().spec();
         Server scheduler = was.regions().getFirst().schedulers().getFirst();
@@ -357,8 +704,8 @@ class RecallTest extends RecallStage {
                 TestCluster.builder().build().controls());
         Files.writeString(cluster.dir().specFile(), ClusterFile.write(moved));
         ClusterDir dir = ClusterDir.open(cluster.dir().path());
-        DirectorySync server = running.add(
-                DirectorySync.start(dir, scheduler, dir.dataDir(scheduler), running.add(dir.startAdmin(scheduler))));
+        DirectorySync server = running.add(DirectorySync.start(
+                dir, scheduler, dir.dataDir(scheduler), running.add(AdminServer.start(dir, scheduler))));
 
         cluster.restoreControl(backup);
         ControlClient operator = running.add(new ControlClient(dir, Duration.ofSeconds(60)));
@@ -366,5 +713,57 @@ class RecallTest extends RecallStage {
         operator.apply(moved);
 
         eventually("it follows control", () -> server.spec().equals(moved));
+    }
+
+    private DirectorySync beginEmpty(Server server) throws IOException {
+        AdminServer admin = running.add(AdminServer.start(cluster.dir(), server));
+        Path disk = Files.createDirectory(temp.resolve(server.name()));
+        DirectorySync sync = running.add(DirectorySync.begin(cluster.dir(), server, disk, admin));
+        admin.ready();
+        return sync;
+    }
+
+    private void awaitProblem(Server server, String text) throws Exception {
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
+            eventually(
+                    text,
+                    () -> admin.get(server, "/status", ServerStatus.class)
+                            .problems()
+                            .toString()
+                            .contains(text));
+        }
+    }
+
+    private Listing farAhead(ServerSettings settings) throws IOException {
+        return Listing.sign(
+                2 * control.listing().version(),
+                settings,
+                Map.of(),
+                cluster.dir().directorySigningKey(),
+                null);
+    }
+
+    private void rotate(int epoch) throws IOException {
+        control.prepareEpoch();
+        inForce(control.useEpoch(epoch, 0));
+    }
+
+    private void inForce(long version) throws IOException {
+        assertThat(control.awaitServers(version, Duration.ofSeconds(60))).isEmpty();
+    }
+
+    /** The backup, as if the leader's calendar had been so far ahead at the last change. */
+    private Path ahead(Duration skew) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(backup))) {
+            ControlState.Image image =
+                    Json.MAPPER.treeToValue(Json.MAPPER.readTree(in).get("state"), ControlState.Image.class);
+            ControlState.View view = new ControlState.View(
+                    image.view().version() + skew.toMillis(),
+                    image.view().settings(),
+                    image.view().pages());
+            return Files.write(
+                    temp.resolve("ahead"),
+                    ControlBackup.encode(cluster.dir().clusterId(), image.with(view, image.nextTitle())));
+        }
     }
 }

@@ -3,6 +3,7 @@ package hearthcast.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -10,7 +11,6 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Key;
-import hearthcast.server.cluster.ClusterFile;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

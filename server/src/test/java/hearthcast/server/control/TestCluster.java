@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -11,7 +12,6 @@ import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,7 +90,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public Follower follow(Server server) throws IOException {
-        AdminServer admin = dir.startAdmin(server);
+        AdminServer admin = AdminServer.start(dir, server);
         DirectorySync sync = DirectorySync.start(dir, server, dir.dataDir(server), admin);
         admin.ready();
         return new Follower(admin, sync);
@@ -105,14 +105,6 @@ public final class TestCluster implements AutoCloseable {
             }
         }
         return all;
-    }
-
-    /** A home asks any replica, and one may be a moment behind the leader. */
-    public void awaitReplicas(long version) throws Exception {
-        eventually(
-                "every replica has the change",
-                () -> control.awaitServers(version, Duration.ofSeconds(1)).stream()
-                        .noneMatch(server -> server.role() == Role.CONTROL));
     }
 
     /** Stops control, restores all its replicas and starts them. */

@@ -84,16 +84,6 @@ class DashboardPageTest {
     }
 
     @Test
-    void bytesBetweenIspsWithAwkwardNames() throws Exception {
-        rates.put("scheduler_isp_bytes:from=<b>S.A.:to=<b>S.A.", 3e6);
-        rates.put("scheduler_isp_bytes:from=<b>S.A.:to=blue", 1e6);
-        show();
-
-        assertThat(tab.text("#isps > p")).contains("25% have crossed");
-        assertThat(tab.text("#isps tbody tr")).containsSubsequence("<b>S.A.", "18 MB", "48 Mbps", "6 MB", "16 Mbps");
-    }
-
-    @Test
     void anIdleCluster() throws Exception {
         goQuiet();
         show();

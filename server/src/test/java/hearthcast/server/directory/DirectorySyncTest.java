@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.HomeHost;
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.process.Resources;
 import hearthcast.core.Home;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.control.TestCluster.Follower;
 import hearthcast.server.scheduler.SchedulerProcess;

@@ -1,10 +1,7 @@
 package hearthcast.server.format;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -25,43 +22,6 @@ public final class Samples {
             out.putInt(at, 0x47010010);
         }
         return out.array();
-    }
-
-    /** That of one MP4 track which counts milliseconds. By default its samples last 20, and depend on others. */
-    public static byte[] initialization() {
-        return box(
-                "moov",
-                box("trak", box("mdia", fields("mdhd", 0, 0, 0, 1_000))),
-                box("mvex", fields("trex", 0, 1, 1, 20, 0, 0x10000)));
-    }
-
-    /** A CMAF chunk of one sample. */
-    public static byte[] chunk(int durationMs, boolean isIndependent) {
-        return chunk(fields("tfhd", 0xa, 1, 1, durationMs), fields("trun", 0x5, 1, 0, isIndependent ? 0 : 0x10000));
-    }
-
-    static byte[] chunk(byte[] header, byte[] run) {
-        return joined(box("moof", box("traf", header, run)), fields("mdat", 1, 2, 3));
-    }
-
-    static byte[] fields(String type, int... values) {
-        ByteBuffer content = ByteBuffer.allocate(Integer.BYTES * values.length);
-        content.asIntBuffer().put(values);
-        return box(type, content.array());
-    }
-
-    static byte[] box(String type, byte[]... children) {
-        byte[] content = joined(children);
-        return joined(
-                ByteBuffer.allocate(4).putInt(8 + content.length).array(),
-                type.getBytes(StandardCharsets.US_ASCII),
-                content);
-    }
-
-    public static byte[] joined(byte[]... pieces) {
-        ByteArrayOutputStream all = new ByteArrayOutputStream();
-        Stream.of(pieces).forEach(all::writeBytes);
-        return all.toByteArray();
     }
 
     /** As HLS's AES-128 has it, with the first 16 bytes of the key. */

@@ -3,11 +3,11 @@ package hearthcast.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +37,7 @@ class ClusterFolderTest {
         files.requireWritable();
         Archive.PAYOUT.write(files.file("june"), new UUID(0, 1), holding(new byte[0]));
 
-        assertThatThrownBy(() -> files.read("june", _ -> {})).hasMessageContaining("and this is cluster");
+        assertThatThrownBy(() -> files.read("june", (_, _) -> {})).hasMessageContaining("and this is cluster");
     }
 
     @Test

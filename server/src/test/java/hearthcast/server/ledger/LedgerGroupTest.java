@@ -4,15 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Health;
 import hearthcast.common.process.Resources;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +34,7 @@ class LedgerGroupTest {
             String token = "7".repeat(64);
             Files.writeString(dir.path().resolve("keys/admin.token"), token);
             Files.writeString(dir.path().resolve("keys/admin.sha256"), Sha256.hex(token.getBytes(UTF_8)));
-            LedgerGroup group = new LedgerGroup(0, dir.spec(), running.add(dir.asOperator()), Duration.ZERO);
+            LedgerGroup group = new LedgerGroup(0, dir.spec(), running.add(AdminClient.operator(dir)), Duration.ZERO);
             assertThatThrownBy(group::health).isInstanceOf(Unauthorized.class);
 
             serve(running, dir, replicas.get(1), Health.State.FOLLOWER);
@@ -45,7 +47,7 @@ class LedgerGroupTest {
 
     private static void serve(Resources running, ClusterDir dir, Server replica, Health.State state)
             throws IOException {
-        running.add(dir.startAdmin(replica))
+        running.add(AdminServer.start(dir, replica))
                 .route(
                         "GET",
                         LedgerRoutes.HEALTH,

@@ -8,7 +8,7 @@ import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.core.ledger.Periods;
-import hearthcast.protocol.auth.GrantNumbers;
+import hearthcast.protocol.auth.Run;
 import hearthcast.raft.StateMachine;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.ByteArrayInputStream;
@@ -139,7 +139,7 @@ class SharedAccountsTest {
     /** Box 7, term 3, at the greatest depth. */
     private int claim(int grant, int index) {
         String entry = "0501" + "8000000000000007" + "0000000000000003" + "1f01"
-                + HexFormat.of().toHexDigits(Integer.MIN_VALUE | GrantNumbers.number(grant, index)) + "00000064";
+                + HexFormat.of().toHexDigits(Integer.MIN_VALUE | Run.number(grant, index)) + "00000064";
         return accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(entry)))[0];
     }
 

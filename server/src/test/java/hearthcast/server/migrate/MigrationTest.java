@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.DurableFiles;
@@ -15,8 +17,6 @@ import hearthcast.core.ledger.Balance;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
-import hearthcast.server.cluster.ClusterDir;
-import hearthcast.server.cluster.ClusterFile;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.ControlServer;
@@ -85,8 +85,7 @@ class MigrationTest {
             assertThat(totals(ledger)).isEqualTo(printed("total"));
             for (String period : List.of("2027-01", "2027-02")) {
                 List<String> rows = new ArrayList<>();
-                new Payouts(dir, ledger)
-                        .export(period, List.of(row -> rows.add(csv(row.credit().balance()))));
+                new Payouts(dir, ledger).export(period, List.of((row, _) -> rows.add(csv(row.balance()))));
                 assertThat(rows).isEqualTo(printed(period));
             }
         }
@@ -126,7 +125,7 @@ class MigrationTest {
                         .convertBackup(temp.resolve("nightly.zip"), true))
                 .hasMessageContaining("and this is cluster");
 
-        Path unnamed = Files.copy(Path.of("app/src/test/resources/ledger-0.2.0/backup.zip"), temp.resolve("old.zip"));
+        Path unnamed = Files.copy(Path.of("lab/src/test/resources/ledger-0.2.0/backup.zip"), temp.resolve("old.zip"));
         assertThatThrownBy(() -> migration.archives().convertBackup(unnamed, false))
                 .hasMessageContaining("--cluster-id");
     }

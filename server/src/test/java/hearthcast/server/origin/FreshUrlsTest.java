@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.ondemand.InPlaceFiles;
-import hearthcast.server.publish.ondemand.InPlaceTitle;
+import hearthcast.server.publish.InPlaceFiles;
+import hearthcast.server.publish.InPlaceTitle;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.SourceAccess;
@@ -189,6 +189,6 @@ class FreshUrlsTest {
         return fresh.read(
                 link,
                 access,
-                () -> client.read(place.url(), place.offset(), link.stated().size(), HttpSource.ANY_SIZE));
+                () -> client.read(place.url(), place.offset(), link.claim().size(), HttpSource.ANY_SIZE));
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
@@ -23,12 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin that answers its probes while its disk hangs. A named pipe hangs whoever opens it. */
 @EnabledOnOs(OS.LINUX)
-@Execution(CONCURRENT)
 class HungOriginTest {
     /** Under the time that a call is given. */
     private static final Duration BEFORE_THE_CALL_ENDS = Duration.ofSeconds(24);

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Resources;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.bootstrap.NewCluster;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.TestSegments;
 import java.io.IOException;
@@ -47,9 +47,9 @@ class IntakeTest {
         List<Callable<byte[]>> uploads = new ArrayList<>();
         try (Resources running = new Resources();
                 ExecutorService publishers = Executors.newVirtualThreadPerTaskExecutor()) {
-            AdminClient client = running.add(cluster.asOperator()).withTimeout(Duration.ofMinutes(1));
+            AdminClient client = running.add(AdminClient.operator(cluster)).withTimeout(Duration.ofMinutes(1));
             for (Server origin : origins) {
-                AdminServer admin = running.add(cluster.startAdmin(origin));
+                AdminServer admin = running.add(AdminServer.start(cluster, origin));
                 Intake intake = new Intake(HEAP_BYTES);
                 AtomicInteger atOnce = new AtomicInteger();
                 admin.route("PUT", "/copy", Access.ADMIN, BODY_BYTES, intake::copy, _ -> AdminReply.empty());
@@ -92,7 +92,7 @@ class IntakeTest {
         ClusterDir cluster = NewCluster.init(folder, TestCluster.builder().build());
         Server origin = cluster.spec().origins().getFirst();
         AtomicInteger calls = new AtomicInteger();
-        try (AdminServer admin = cluster.startAdmin(origin)) {
+        try (AdminServer admin = AdminServer.start(cluster, origin)) {
             admin.route(
                     "GET",
                     OriginRoutes.STANDING,

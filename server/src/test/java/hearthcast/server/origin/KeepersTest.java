@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.server.cluster.Sites;
+import hearthcast.client.cluster.Sites;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;

@@ -70,7 +70,7 @@ class LiveOriginsTest {
         cluster.start(0);
         publisher = cluster.reopen(publisher, tv);
 
-        assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(ClaimUnknown.class);
+        assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(TermUnknown.class);
         cluster.start(1);
         publisher = cluster.reopen(publisher, tv);
         assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(Superseded.class);

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -64,7 +63,7 @@ class ManyOriginsTest {
             return publisher.claim(tv) != null;
         });
         Track track = new Track(600, TwoOrigins.SEGMENT_BYTES, 4_000, 0, Track.NONE);
-        cluster.control.commit(new Title(tv, "tv", List.of(track, track, track.withPartMs(500)), true, 0, 0));
+        cluster.control.commit(new Title(tv, "tv", List.of(track, track, track), true, 0, 0));
         apply(cluster.dir.spec());
     }
 
@@ -79,33 +78,16 @@ class ManyOriginsTest {
         assertThatThrownBy(() -> upload(others.getFirst(), index(1), 0)).hasMessageEndingWith(Fence.OVERTAKEN);
         upload(others.getFirst(), index(1), 1);
 
-        double before = readThroughBytes();
         eventually("a home has played it through one of the others", () -> {
             cluster.changeViewer();
             assertThat(cluster.play(index(1))).isEqualTo(TwoOrigins.content(index(1)));
-            return readThroughBytes() > before;
+            double bytes = 0;
+            for (Server other : others) {
+                bytes += cluster.status(other.index()).sum("origin_read_through_bytes");
+            }
+            return bytes > 0;
         });
         assertThat(others).noneMatch(origin -> holds(origin, index(0)) || holds(origin, index(1)));
-    }
-
-    @Test
-    void aPartReachesEveryKeeperAndThoseThatReadThroughButNoDisk() throws Exception {
-        long key = SegmentKey.of(tv, Track.partsOf(TrackLayout.FIRST_MEDIA_TRACK), 0);
-        assertThatThrownBy(() -> putPart(key, 0)).isInstanceOf(Superseded.class);
-        cluster.stop(keepers.getFirst().index());
-
-        AtomicLong next = new AtomicLong(key);
-        double before = readThroughBytes();
-        eventually("both keepers have one, and a home has played it through one of the others", () -> {
-            long part = next.incrementAndGet();
-            putPart(part, 1);
-            cluster.changeViewer();
-            assertThat(cluster.play(part)).isEqualTo(TwoOrigins.content(part));
-            return readThroughBytes() > before
-                    && cluster.status(keepers.get(1).index()).sum("origin_parts_bytes") > 0
-                    && cluster.status(keepers.get(2).index()).sum("origin_parts_bytes") > 0;
-        });
-        assertThat(all).noneMatch(origin -> holds(origin, next.get()));
     }
 
     @Test
@@ -126,7 +108,7 @@ class ManyOriginsTest {
         eventually("it is claimed again", () -> publisher.claim(tv) != null);
         assertThat(cluster.admin
                         .get(left, OriginRoutes.TERM + "?title=" + tv, Fence.Word.class)
-                        .claim())
+                        .term())
                 .isGreaterThan(1);
         eventually("it is still trimmed", () -> {
             publisher.trim(tv, TrackLayout.INDEX_TRACK, 1);
@@ -142,7 +124,7 @@ class ManyOriginsTest {
 
         eventually("it finds them gone", () -> publisher.lacksKeepers(tv));
         assertThatThrownBy(() -> publisher.putInTerm(List.of(cluster.sign(index(1))), 1))
-                .isInstanceOf(ClaimUnknown.class);
+                .isInstanceOf(TermUnknown.class);
         eventually("a standby finds it lost", () -> publisher.newest(tv).isEmpty() && publisher.claim(tv) == null);
     }
 
@@ -164,28 +146,6 @@ class ManyOriginsTest {
                 "it is safe",
                 () -> publisher.safeStock(film).contains(key)
                         && publisher.hashes(List.of(key), Nonce.NONE, _ -> {}).enoughHold(key));
-    }
-
-    private double readThroughBytes() throws IOException {
-        double bytes = 0;
-        for (Server other : others) {
-            bytes += cluster.status(other.index()).sum("origin_read_through_bytes");
-        }
-        return bytes;
-    }
-
-    /** A part is given up within seconds, which a busy machine may take. */
-    private void putPart(long key, int term) throws Exception {
-        for (int tries = 1; ; tries++) {
-            try {
-                publisher.putParts(List.of(cluster.sign(key)), term);
-                return;
-            } catch (IOException e) {
-                if (e instanceof Superseded || tries == 10) {
-                    throw e;
-                }
-            }
-        }
     }
 
     private long index(int sequence) {

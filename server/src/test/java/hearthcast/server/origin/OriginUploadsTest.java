@@ -7,22 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.cli.LibraryUpload;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.publish.ClusterDestination;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
-import hearthcast.server.publish.ondemand.Stamps;
-import hearthcast.server.publish.read.Input;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.Stamps;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import hearthcast.transport.media.Signer;
@@ -286,20 +285,6 @@ class OriginUploadsTest {
     }
 
     @Test
-    void aNewChannelHasHadNoStandbyUntilOneIsCounted() throws Exception {
-        try (ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control)) {
-            int id = destination.newTitleId("alone");
-            destination.list(new Title(id, "alone", List.of(new Track(8, 1_000, 1_000, 0, Track.NONE)), true, 0, 0));
-            assertThat(destination.standbys(id)).isZero();
-
-            destination.standBy(id);
-            assertThat(destination.standbys(id)).isOne();
-        } finally {
-            cluster.control.purge("alone");
-        }
-    }
-
-    @Test
     void hashesComeInAnswersOfABoundedSizeAndFromEachOriginApart() throws Exception {
         long first = SegmentKey.of(cluster.control.begin("long", "", false), 0, 0);
         List<Long> keys = LongStream.range(first, first + 110_000).boxed().toList();
@@ -323,15 +308,11 @@ class OriginUploadsTest {
     @Test
     void aPublisherWhoseFileIsOutOfDateUsesTheOriginsOfTheDirectory() throws Exception {
         Path copy = folder.resolve("publisher");
-        Files.createDirectory(copy);
-        // The servers' data changes all the time, so is not even listed.
-        try (var entries = Files.newDirectoryStream(cluster.dir.path(), entry -> !entry.endsWith("data"))) {
-            for (Path entry : entries) {
-                try (Stream<Path> tree = Files.walk(entry)) {
-                    for (Path path : tree.toList()) {
-                        Files.copy(path, copy.resolve(cluster.dir.path().relativize(path)));
-                    }
-                }
+        try (Stream<Path> tree = Files.walk(cluster.dir.path())) {
+            for (Path path : tree.filter(
+                            one -> !one.startsWith(cluster.dir.path().resolve("data")))
+                    .toList()) {
+                Files.copy(path, copy.resolve(cluster.dir.path().relativize(path)));
             }
         }
         String text = Files.readString(copy.resolve("cluster.toml"));
@@ -381,8 +362,8 @@ class OriginUploadsTest {
             assertThat(summary(id)).isEqualTo(before);
 
             long first = SegmentKey.of(id, MEDIA, 0);
-            Segment moved = Signer.of(cluster.dir.manifestSigningKey())
-                    .signOnDemand(first, destination.nonce(id), files.get("0.ts"));
+            Segment moved =
+                    Signer.of(cluster.dir.manifestSigningKey()).sign(first, destination.nonce(id), files.get("0.ts"));
             SourceLink link = new SourceLink(moved.manifest(), new Location(base.resolve("new/0.ts"), 0));
             origins.link(id, access(base, "new"), List.of(link), true);
             assertThat(cluster.play(first)).isEqualTo(files.get("0.ts"));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.hls.TrackLayout;
@@ -16,11 +17,10 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.control.BusyFolder;
 import hearthcast.server.publish.ClusterDestination;
-import hearthcast.server.publish.ondemand.Edition;
-import hearthcast.server.publish.ondemand.EditionUpload;
-import hearthcast.server.publish.read.Input;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import hearthcast.server.publish.Input;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
@@ -51,6 +51,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,16 +122,16 @@ class OriginsTest {
         assertThatThrownBy(() -> publisher.putInTerm(next, 0)).isInstanceOf(Superseded.class);
         assertThatThrownBy(() -> publisher.putInTerm(next, 1))
                 .as("its disk may be from before a later claim")
-                .isInstanceOf(ClaimUnknown.class);
+                .isInstanceOf(TermUnknown.class);
         cluster.start(0);
         cluster.awaitHealthy(0);
-        assertThatThrownBy(() -> publisher.putInTerm(next, 1)).as("so may both").isInstanceOf(ClaimUnknown.class);
+        assertThatThrownBy(() -> publisher.putInTerm(next, 1)).as("so may both").isInstanceOf(TermUnknown.class);
     }
 
     @Test
     void nothingIsClaimedWhileAnOriginIsDownOrMayHaveForgottenKeys() throws Exception {
         int match = publish("match", 2, true);
-        int term = awaitClaim(match, 1, 0).number();
+        int term = awaitClaim(match, 1, 0).term();
         cluster.stop(0);
         assertThat(publisher.claim(match)).isNull();
         publisher.putInTerm(List.of(cluster.sign(SegmentKey.of(match, 0, 2))), term);
@@ -314,7 +315,7 @@ class OriginsTest {
         URI url = URI.create("http://127.0.0.1:" + slow.getAddress().getPort() + "/a.ts");
         AtomicLong nowNs = new AtomicLong();
         try (OriginStore store = new OriginStore(disk, TestSegments.VERIFIER, List::of, _ -> false);
-                OriginWatch none = new OriginWatch(cluster.dir.asOperator(), cluster.origin(0), List::of);
+                OriginWatch none = new OriginWatch(AdminClient.operator(cluster.dir), cluster.origin(0), List::of);
                 ExecutorService viewers = Executors.newVirtualThreadPerTaskExecutor()) {
             SourceLink link = new SourceLink(TestSegments.segment(key, 100).manifest(), new Location(url, 0));
             store.put(new Links(id, new Links.Permit(token(url, "any"), 1, List.of()), List.of(link)));
@@ -357,7 +358,7 @@ class OriginsTest {
         cold.start();
         URI url = URI.create("http://127.0.0.1:" + cold.getAddress().getPort() + "/a.ts");
         try (OriginStore store = new OriginStore(disk, TestSegments.VERIFIER, List::of, _ -> false);
-                OriginWatch none = new OriginWatch(cluster.dir.asOperator(), cluster.origin(0), List::of)) {
+                OriginWatch none = new OriginWatch(AdminClient.operator(cluster.dir), cluster.origin(0), List::of)) {
             SourceLink link = new SourceLink(segment.manifest(), new Location(url, 0));
             store.put(new Links(id, new Links.Permit(token(url, "any"), 1, List.of()), List.of(link)));
             Sources sources = new Sources(store, new OtherOrigins(none), () -> listing, Relister.NONE, nowNs::get);
@@ -824,6 +825,10 @@ class OriginsTest {
     }
 
     private static long bytesUnder(Path root) throws IOException {
-        return BusyFolder.read(root).values().stream().mapToLong(String::length).sum();
+        try (Stream<Path> tree = Files.walk(root)) {
+            return tree.filter(Files::isRegularFile)
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
     }
 }

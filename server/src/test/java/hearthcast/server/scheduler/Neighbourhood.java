@@ -2,6 +2,7 @@ package hearthcast.server.scheduler;
 
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
@@ -10,7 +11,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.bootstrap.ClusterBuilder;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.origin.OriginClient;
 import hearthcast.server.origin.OriginProcess;
@@ -45,7 +45,7 @@ public final class Neighbourhood implements AutoCloseable {
         startOrigin();
         resources.add(() -> origin.close());
         publisher = resources.add(OriginClient.open(dir()));
-        admin = resources.add(dir().asOperator());
+        admin = resources.add(AdminClient.operator(dir()));
     }
 
     public static byte[] content(long key) {

@@ -84,7 +84,7 @@ class HttpSourceTest {
                         ? status(503)
                         : ask.header("Cookie").equals("pass=" + pass) ? ok("video") : status(403);
         HttpSource publisher = new HttpSource(cdn.access(), ONCE);
-        publisher.whole(cdn.url("/top"), 99, FileRole.DOCUMENT);
+        publisher.whole(cdn.url("/top"), 99, FileRole.MANIFEST);
         publisher.addMirrors(List.of(cdn.url("/a/").toString(), cdn.url("/b/").toString()));
         SourceAccess stored =
                 Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(publisher.access()), SourceAccess.class);
@@ -223,11 +223,11 @@ class HttpSourceTest {
             assertThatThrownBy(() -> source.whole(url, 99, FileRole.ANYTHING))
                     .hasMessageContaining("--accept-unframed");
             if (marksItsEnd) {
-                assertThat(source.whole(url, 99, FileRole.DOCUMENT).bytes())
+                assertThat(source.whole(url, 99, FileRole.MANIFEST).bytes())
                         .asString()
                         .isEqualTo(body);
             } else {
-                assertThatThrownBy(() -> source.whole(url, 99, FileRole.DOCUMENT))
+                assertThatThrownBy(() -> source.whole(url, 99, FileRole.MANIFEST))
                         .isInstanceOf(HttpSource.Refused.class);
             }
             assertThat(new HttpSource(source.access(), ONCE, true)

@@ -13,7 +13,7 @@ import java.nio.ByteOrder;
 import org.agrona.BufferUtil;
 
 /** The system calls of 64-bit Linux that Netty lacks or allocates around. Pointers are passed as longs. */
-public final class Libc {
+final class Libc {
     private static final long SIOCOUTQNSD = 0x894B;
     private static final long SIOCGSTAMP = 0x8906;
     private static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
@@ -124,7 +124,7 @@ public final class Libc {
         }
     }
 
-    public static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+    static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }

@@ -63,7 +63,7 @@ public final class Loop implements Executor, AutoCloseable {
         this(name, onFailure, Epoll.isAvailable());
     }
 
-    public Loop(String name, Consumer<Throwable> onFailure, boolean epoll) {
+    Loop(String name, Consumer<Throwable> onFailure, boolean epoll) {
         this.epoll = epoll;
         this.onFailure = onFailure;
         this.group = new MultiThreadIoEventLoopGroup(
@@ -174,7 +174,7 @@ public final class Loop implements Executor, AutoCloseable {
     }
 
     /** Runs one piece of the loop's work, after any urgent timers unless it is part of another piece. */
-    public void guard(Runnable task) {
+    void guard(Runnable task) {
         try {
             if (depth++ == 0) {
                 urgent.runDue();
@@ -191,11 +191,11 @@ public final class Loop implements Executor, AutoCloseable {
         onFailure.accept(problem);
     }
 
-    public IoEventLoop netty() {
+    IoEventLoop netty() {
         return thread;
     }
 
-    public boolean isEpoll() {
+    boolean isEpoll() {
         return epoll;
     }
 
@@ -203,7 +203,7 @@ public final class Loop implements Executor, AutoCloseable {
         return epoll ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    public ServerSocketChannel newListener() {
+    ServerSocketChannel newListener() {
         return epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 }

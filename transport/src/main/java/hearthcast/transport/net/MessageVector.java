@@ -8,8 +8,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, socket address and payload. */
-public final class MessageVector {
-    public static final int CAPACITY = Batch.CAPACITY;
+final class MessageVector {
+    static final int CAPACITY = Batch.CAPACITY;
 
     /** More than any valid datagram, so that one which was cut short is seen to be too long. */
     private static final int PAYLOAD_BYTES = DatagramSocket.MAX_BYTES + 16;
@@ -60,7 +60,7 @@ public final class MessageVector {
     private final UnsafeBuffer sources = new UnsafeBuffer(ByteBuffer.allocateDirect(2 * CMSG_BYTES));
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
-    public MessageVector() {
+    MessageVector() {
         long base = memory.addressOffset();
         for (int i = 0; i < CAPACITY; i++) {
             int header = i * HEADER_BYTES;
@@ -91,12 +91,12 @@ public final class MessageVector {
     }
 
     /** Reads one batch from the socket, and returns its size. An instance reads sockets of one family. */
-    public int receive(int fd) {
+    int receive(int fd) {
         return Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
     }
 
     /** Hands over the first {@code count} datagrams, but for any that is longer than the wire format allows. */
-    public void deliver(int count, DatagramSocket.Receiver receiver) {
+    void deliver(int count, DatagramSocket.Receiver receiver) {
         for (int i = 0; i < count; i++) {
             int length = receivedBytes(i);
             if (length <= DatagramSocket.MAX_BYTES) {
@@ -106,7 +106,7 @@ public final class MessageVector {
     }
 
     /** The call fails only on the first datagram that it tries, which is then lost; the others still go. */
-    public void send(int fd, int count) {
+    void send(int fd, int count) {
         send(fd, 0, count);
     }
 
@@ -190,7 +190,7 @@ public final class MessageVector {
     }
 
     /** Linux lets a socket of both families take an IPv4 address as it is. */
-    public void put(int index, long to, DirectBuffer datagram, int length) {
+    void put(int index, long to, DirectBuffer datagram, int length) {
         if (length > PAYLOAD_BYTES) {
             throw new IllegalArgumentException("a datagram of " + length + " bytes");
         }

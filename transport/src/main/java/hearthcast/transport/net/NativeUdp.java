@@ -8,7 +8,7 @@ import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 
 /** A bound Linux UDP socket. On all addresses it takes both families, unless the kernel has no IPv6. */
-public record NativeUdp(Socket socket, boolean ipv6, long address) {
+record NativeUdp(Socket socket, boolean ipv6, long address) {
     // From linux/in.h, in6.h and udp.h.
     static final int IPPROTO_IP = 0;
     static final int IP_TTL = 2;
@@ -22,7 +22,7 @@ public record NativeUdp(Socket socket, boolean ipv6, long address) {
 
     static final int DEFAULT_HOPS = -1;
 
-    public static NativeUdp bind(long wanted, boolean shared) throws IOException {
+    static NativeUdp bind(long wanted, boolean shared) throws IOException {
         boolean ipv6 = Address.isIpv6(wanted) || (Addresses.isAny(wanted) && Socket.isIPv6Preferred());
         int fd = Libc.udpSocket(ipv6);
         if (fd < 0) {

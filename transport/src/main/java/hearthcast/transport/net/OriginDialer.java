@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OriginDialer implements Dialer {
     /** Spans the pause between a player's longest segments. */
-    public static final long KEEP_US = 20_000_000;
+    static final long KEEP_US = 20_000_000;
 
     private static final int MOST_KEPT = 8;
 
@@ -170,7 +170,7 @@ public final class OriginDialer implements Dialer {
         }
 
         @Override
-        protected void onFrame(DirectBuffer frame) {
+        void onFrame(DirectBuffer frame) {
             Download current = download;
             Receiver listening = current == null ? null : current.receiver;
             if (current == null || listening == null) {
@@ -215,12 +215,12 @@ public final class OriginDialer implements Dialer {
         }
 
         @Override
-        protected void onClosing() {
+        void onClosing() {
             stopKeeping();
         }
 
         @Override
-        protected void onGone() {
+        void onGone() {
             if (download != null) {
                 download.onBroken();
             }

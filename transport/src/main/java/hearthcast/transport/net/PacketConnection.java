@@ -22,21 +22,21 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>Both ends close with a reset, which discards what is unsent and leaves nothing in the kernel's table of TIME_WAIT
  * entries.
  */
-public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
+abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     // With TCP's own, and its timestamps.
     private static final int IPV4_HEADER_BYTES = 52;
     private static final int IPV6_HEADER_BYTES = 72;
 
-    public final Loop loop;
-    public final Channel channel;
+    final Loop loop;
+    final Channel channel;
 
-    public PacketConnection(Loop loop, Channel channel) {
+    PacketConnection(Loop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
     }
 
     /** Frames are not made in the pipeline, because the pacer has to count every byte before it goes out. */
-    public static byte[] frame(DirectBuffer packet) {
+    static byte[] frame(DirectBuffer packet) {
         byte[] frame = new byte[Short.BYTES + packet.capacity()];
         ByteBuffer.wrap(frame).putShort((short) packet.capacity());
         packet.getBytes(0, frame, Short.BYTES, packet.capacity());
@@ -48,15 +48,15 @@ public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteB
     }
 
     /** The whole buffer should be a packet. It is valid only during the call. */
-    protected abstract void onFrame(DirectBuffer frame);
+    abstract void onFrame(DirectBuffer frame);
 
     /** The connection is ending, for any reason. Called once, perhaps from within {@link #drop} or {@link #write}. */
-    protected abstract void onClosing();
+    abstract void onClosing();
 
     /** Called after that, and never from within another call. */
-    protected abstract void onGone();
+    abstract void onGone();
 
-    public final void watch(int longestPacket) {
+    final void watch(int longestPacket) {
         channel.pipeline().addLast(framing(longestPacket), this);
         channel.closeFuture().addListener(_ -> {
             onClosing();
@@ -65,7 +65,7 @@ public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteB
     }
 
     /** Copies the array's first bytes. Ignored once the connection is gone. */
-    public final void write(byte[] bytes, int length) {
+    final void write(byte[] bytes, int length) {
         if (!channel.isActive()) {
             return;
         }
@@ -80,7 +80,7 @@ public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteB
     }
 
     /** Bytes that were written and have not left this machine. */
-    public long unsentBytes() {
+    long unsentBytes() {
         return queuedBytes()
                 + (channel.isOpen() && channel instanceof UnixChannel unix
                         ? Libc.unsentBytes(unix.fd().intValue())
@@ -88,7 +88,7 @@ public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteB
     }
 
     /** See {@link Libc#addedBytes}. */
-    public final long addedBytes() {
+    final long addedBytes() {
         if (!channel.isOpen() || !(channel instanceof UnixChannel unix)) {
             return 0;
         }
@@ -97,7 +97,7 @@ public abstract class PacketConnection extends SimpleChannelInboundHandler<ByteB
         return Libc.addedBytes(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
     }
 
-    public final void drop() {
+    final void drop() {
         if (channel.isRegistered()) {
             var _ = channel.close();
         }

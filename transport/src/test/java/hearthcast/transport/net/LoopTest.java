@@ -55,7 +55,7 @@ class LoopTest {
                 }
             });
             for (int i = 0; i < 100; i++) {
-                assertThat(Queues.next(replies)).isEqualTo(i);
+                assertThat(OriginRig.next(replies)).isEqualTo(i);
             }
         }
         assertThat(failures).isEmpty();
@@ -77,7 +77,7 @@ class LoopTest {
                 }
             });
             for (int i = 0; i < lengths.length; i += i == 9 ? 2 : 1) {
-                assertThat(Queues.next(received)).isEqualTo(TestSegments.bytes(lengths[i], i));
+                assertThat(OriginRig.next(received)).isEqualTo(TestSegments.bytes(lengths[i], i));
             }
         }
     }
@@ -103,8 +103,8 @@ class LoopTest {
             for (int size : new int[] {9_000, DatagramSocket.MAX_BYTES + 1, 0, DatagramSocket.MAX_BYTES}) {
                 sender.send(new DatagramPacket(noise, size, Addresses.toSocket(socket.address())));
             }
-            assertThat(Queues.next(received)).isEmpty();
-            assertThat(Queues.next(received)).isEqualTo(Arrays.copyOf(noise, DatagramSocket.MAX_BYTES));
+            assertThat(OriginRig.next(received)).isEmpty();
+            assertThat(OriginRig.next(received)).isEqualTo(Arrays.copyOf(noise, DatagramSocket.MAX_BYTES));
         }
     }
 
@@ -128,9 +128,9 @@ class LoopTest {
                 loop.run(() -> client.receive((_, _, from) -> senders.add(from)));
 
                 loop.run(() -> client.send(to, new UnsafeBuffer(new byte[] {0}), 1));
-                assertThat(Queues.next(senders)).isEqualTo(to);
+                assertThat(OriginRig.next(senders)).isEqualTo(to);
                 loop.run(() -> client.send(to, new UnsafeBuffer(new byte[] {1}), 1));
-                assertThat(Queues.next(senders)).isNotEqualTo(to).matches(from -> Address.sameHost(from, to));
+                assertThat(OriginRig.next(senders)).isNotEqualTo(to).matches(from -> Address.sameHost(from, to));
             }
         }
         assertThat(failures).isEmpty();
@@ -152,7 +152,7 @@ class LoopTest {
             out.put(0, client.address(), new UnsafeBuffer(new byte[1]), 1);
             out.send(server.socket().intValue(), 1);
             server.socket().close();
-            assertThat(Queues.next(senders)).isEqualTo(chosen);
+            assertThat(OriginRig.next(senders)).isEqualTo(chosen);
         }
     }
 
@@ -191,7 +191,7 @@ class LoopTest {
                     env.wakeAt(dueUs + 10_000);
                 }
             }));
-            assertThat(Queues.next(failures)).hasMessage("on time");
+            assertThat(OriginRig.next(failures)).hasMessage("on time");
             Thread.sleep(50);
             assertThat(failures).isEmpty();
         }

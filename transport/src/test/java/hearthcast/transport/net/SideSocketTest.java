@@ -29,7 +29,7 @@ class SideSocketTest {
             loop.run(() -> side.send(asker.address(), new UnsafeBuffer(new byte[] {1}), 1));
             loop.run(() -> side.send(asker.address(), new UnsafeBuffer(new byte[] {2}), 1));
 
-            assertThat(Queues.next(heard)).isEqualTo((byte) 2);
+            assertThat(OriginRig.next(heard)).isEqualTo((byte) 2);
         }
         assertThat(failures).isEmpty();
     }

@@ -3,13 +3,12 @@ package hearthcast.lab.bench.ledger;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.Submitter;
-import hearthcast.protocol.auth.Appraisal;
 import hearthcast.protocol.auth.Credentials;
-import hearthcast.protocol.auth.GrantNumbers;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.server.ledger.BenchAccounts;
@@ -130,21 +129,13 @@ final class Earnings {
     /** Depends on the lease's place in the term alone, so that a repeat is the same receipt. */
     private Receipt receipt(long box, long term, int place) {
         int grant = place / RUN_LEASES;
-        int number = GrantNumbers.number(grant, place % RUN_LEASES);
+        int number = Run.number(grant, place % RUN_LEASES);
         long mixed = (box + term + grant) * 0x9E3779B97F4A7C15L;
-        long holder = id((int) ((mixed >>> 33) % count));
+        long holder = HomeId.of(0, REGION, 1 + (mixed >>> 40));
         int bytes = SEGMENT_BYTES - (int) (mixed >>> 20 & 0xffff);
         int epoch = keys.currentEpoch();
         mac.useMasterKey(keys, epoch);
-        long mint = mac.mintRun(
-                box,
-                term,
-                grant,
-                holder,
-                Worth.of(SEGMENT_BYTES, Chunks.COUNT),
-                RUN_LEASES,
-                false,
-                Appraisal.of((long) RUN_LEASES * SEGMENT_BYTES, Appraisal.Pairing.DRAWN));
+        long mint = mac.mintRun(box, term, grant, holder, Worth.of(SEGMENT_BYTES, Chunks.COUNT), RUN_LEASES, false);
         mac.useHomeKey(keys, epoch, holder);
         return new Receipt(
                 box, term, number, holder, epoch, bytes, mint, mac.proof(mint, number, bytes), Receipt.OF_RUN);

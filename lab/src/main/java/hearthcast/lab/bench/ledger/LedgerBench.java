@@ -1,10 +1,10 @@
 package hearthcast.lab.bench.ledger;
 
 import hearthcast.BadInput;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.common.process.Health;
 import hearthcast.lab.bench.BenchCluster;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.LedgerClient;
 import hearthcast.transport.net.Loop;
@@ -81,7 +81,7 @@ public final class LedgerBench {
         }
     }
 
-    public static void awaitLeader(BenchCluster local, LedgerClient ledger) throws IOException {
+    static void awaitLeader(BenchCluster local, LedgerClient ledger) throws IOException {
         local.await(
                 "the ledger to have a leader", PATIENCE, () -> ledger.leader(0).isPresent());
     }

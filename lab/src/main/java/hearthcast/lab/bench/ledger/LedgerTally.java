@@ -3,17 +3,17 @@ package hearthcast.lab.bench.ledger;
 import org.HdrHistogram.Histogram;
 
 /** What came of a stretch of load. Latency runs from when a batch was due, and counts once for each new receipt. */
-public final class LedgerTally {
+final class LedgerTally {
     static final long LATE_US = 100_000;
 
     final Histogram latencyUs = new Histogram(3);
     long late;
-    public long resent;
-    public long wrong;
+    long resent;
+    long wrong;
     long lastAnswerUs;
 
     /** The longest that a group answered nothing after it was asked. */
-    public long gapUs;
+    long gapUs;
 
     void onSettled(int receipts, long dueUs, long silentSinceUs, long nowUs) {
         long tookUs = nowUs - dueUs;
@@ -37,7 +37,7 @@ public final class LedgerTally {
                 .formatted(percentileMs(50), percentileMs(99), percentileMs(100), gapUs / 1_000, resent);
     }
 
-    public LedgerTally add(LedgerTally other) {
+    LedgerTally add(LedgerTally other) {
         latencyUs.add(other.latencyUs);
         late += other.late;
         resent += other.resent;

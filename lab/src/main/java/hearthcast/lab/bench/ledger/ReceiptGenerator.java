@@ -1,10 +1,10 @@
 package hearthcast.lab.bench.ledger;
 
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.core.ledger.Balance;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.Keyring;
-import hearthcast.server.cluster.ClusterDir;
 import hearthcast.server.ledger.LedgerClient;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.Loop;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A synthetic fleet that submits receipts to a running ledger, near or far, and audits the balances. */
-public final class ReceiptGenerator implements AutoCloseable {
+final class ReceiptGenerator implements AutoCloseable {
     private static final int SOURCES = 1_024;
     private static final int FIRST_LOOPBACK_SOURCE = 127 << 24 | 77 << 16 | 1;
     private static final Duration POLL = Duration.ofMillis(200);
@@ -36,7 +36,7 @@ public final class ReceiptGenerator implements AutoCloseable {
     private final LedgerClient ledger;
     private final int boxes;
 
-    public ReceiptGenerator(ClusterDir cluster, LedgerClient ledger, int boxes, int threads) throws IOException {
+    ReceiptGenerator(ClusterDir cluster, LedgerClient ledger, int boxes, int threads) throws IOException {
         this.ledger = ledger;
         this.boxes = boxes;
         Keyring keys = cluster.initialKeyring();
@@ -60,11 +60,11 @@ public final class ReceiptGenerator implements AutoCloseable {
         export(Earnings::startFrom);
     }
 
-    public void fill() {
+    void fill() {
         each(LedgerDriver::fill);
     }
 
-    public void offer(double receiptsPerS, Duration length) {
+    void offer(double receiptsPerS, Duration length) {
         long fromUs = Loop.nowUs();
         double batchesPerS = receiptsPerS / Earnings.MEAN_BATCH / parts.size();
         each(driver -> driver.offer(batchesPerS, fromUs, fromUs + length.toNanos() / 1_000));
@@ -75,7 +75,7 @@ public final class ReceiptGenerator implements AutoCloseable {
     }
 
     /** Waits until everything due has been answered, showing the tally so far to {@code watcher} now and then. */
-    public LedgerTally await(Consumer<String> progress, Consumer<LedgerTally> watcher) throws IOException {
+    LedgerTally await(Consumer<String> progress, Consumer<LedgerTally> watcher) throws IOException {
         LedgerTally total = new LedgerTally();
         LedgerTally recent = new LedgerTally();
         long progressNs = System.nanoTime();
@@ -109,7 +109,7 @@ public final class ReceiptGenerator implements AutoCloseable {
     }
 
     /** Counts the boxes whose exported balance is off, missing or listed twice. Call it when all is answered. */
-    public long audit() throws IOException {
+    long audit() throws IOException {
         BitSet listed = new BitSet(boxes);
         AtomicLong wrong = new AtomicLong();
         export((earnings, balance) -> {

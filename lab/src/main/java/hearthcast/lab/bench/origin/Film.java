@@ -19,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** The benchmark's files. Each is a window on one run of random bytes, so checking it is cheap. Thread-safe. */
-public final class Film {
+final class Film {
     private static final double ZIPF = 0.9;
 
     private final int segmentBytes;
@@ -28,7 +28,7 @@ public final class Film {
     private final double[] cumulative;
 
     /** There are twice so many files, of which the second half is never drawn, and so stays cold. */
-    public Film(int drawn, int segmentBytes) {
+    Film(int drawn, int segmentBytes) {
         this.segmentBytes = segmentBytes;
         noise = new byte[segmentBytes + 2 * drawn];
         ThreadLocalRandom.current().nextBytes(noise);
@@ -39,7 +39,7 @@ public final class Film {
         Arrays.parallelPrefix(cumulative, Double::sum);
     }
 
-    public static long key(int file) {
+    static long key(int file) {
         return SegmentKey.of(0, 0, file);
     }
 
@@ -49,7 +49,7 @@ public final class Film {
     }
 
     /** As an origin stores them, with their checksums, but not durably. */
-    public void write(Path segments, Signer signer) throws IOException {
+    void write(Path segments, Signer signer) throws IOException {
         Files.createDirectories(Objects.requireNonNull(
                 segments.resolve(SegmentKey.format(key(0))).getParent()));
         SegmentFiles stored =
@@ -85,7 +85,7 @@ public final class Film {
     }
 
     /** Whether the file has these bytes at this position. */
-    public boolean has(int file, int position, ByteBuffer bytes) {
+    boolean has(int file, int position, ByteBuffer bytes) {
         int head = Math.clamp(Manifest.BYTES - position, 0, bytes.remaining());
         int rest = bytes.remaining() - head;
         return position + bytes.remaining() <= fileBytes()

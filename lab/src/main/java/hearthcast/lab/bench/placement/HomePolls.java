@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.Played;
-import hearthcast.client.viewing.RecentViewing;
-import hearthcast.client.viewing.ViewTally;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.transport.net.Addresses;
@@ -14,7 +12,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -75,19 +72,7 @@ final class HomePolls {
     private String report(int home) {
         Credentials me = fleet.keys().credentials(fleet.viewerId(0, home));
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 150_000_000L, Played.Count.CENTRAL, 1_000_000L);
-        var sample = new RecentViewing.Sample(
-                DirectoryOffer.MAX_POLL_MS,
-                Map.of(
-                        (int) (me.id() % 1000),
-                        Map.of(
-                                ViewTally.WATCHED_SECONDS.label(),
-                                RecentViewing.SPAN_MS,
-                                ViewTally.REQUESTS.label(),
-                                3L,
-                                ViewTally.PEER_BYTES.label(),
-                                5_000_000L)));
-        byte[] body = Json.MAPPER.writeValueAsBytes(
-                new Played.Report(me.id(), me.epoch(), counts, List.of(), Optional.of(sample)));
+        byte[] body = Json.MAPPER.writeValueAsBytes(new Played.Report(me.id(), me.epoch(), counts, List.of()));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);
     }

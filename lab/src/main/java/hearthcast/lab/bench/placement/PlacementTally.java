@@ -9,13 +9,13 @@ import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** The counts and times of one trial, of a thread or of any number of threads and hosts added up. */
-public final class PlacementTally {
+final class PlacementTally {
     /** Stands for a request that was never decided. */
     static final long UNDECIDED_US = 10_000_000;
 
     private static final long MOST_US = 4_000_000_000L;
 
-    public enum Time {
+    enum Time {
         /** From when an ask was due until it had its sources. */
         DECISION,
 

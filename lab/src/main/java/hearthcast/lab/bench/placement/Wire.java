@@ -6,6 +6,7 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.wire.Outbound;
 import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.PolledSockets;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;

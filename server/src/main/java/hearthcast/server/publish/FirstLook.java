@@ -1,0 +1,97 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.Piece;
+import hearthcast.common.io.Crc;
+import hearthcast.server.format.Format;
+import hearthcast.server.publish.PackageFiles.Content;
+import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Stat;
+import java.util.Arrays;
+
+/**
+ * A file of an on-demand package as it was before any was read, to which its later readings are held. Neither HTTP nor a folder
+ * offers a snapshot. A new date or ETag may only mean another server or a fresh copy, so then the bytes decide. Thread-safe.
+ */
+final class FirstLook {
+    private static final int SAMPLE_BYTES = 4096;
+
+    /** Past the tables that two encodes share, and not so far that a server without ranges has much to send. */
+    private static final int FURTHEST_SAMPLE = 64 << 10;
+
+    final Reference reference;
+    final Stat stat;
+    final Format format;
+
+    private final PackageFiles source;
+    private final boolean isFinished;
+    private final long sampleAt;
+    private final int sampleBytes;
+    private final int sampleCrc;
+    private volatile boolean hasMoved;
+
+    /** @param isFinished false if an encoder may still add to it, which leaves the listed bytes as they are, or delete it */
+    FirstLook(PackageFiles source, Reference reference, boolean isFinished) {
+        this.source = source;
+        this.reference = reference;
+        this.isFinished = isFinished;
+        Content head = source.head(reference);
+        stat = head.stat();
+        format = Format.of(head.bytes(), head.bytes().length == stat.size());
+        // Ciphertext differs from its first block on, so the bytes that came with its size will do.
+        boolean isHead = format.isUnframed();
+        sampleBytes = mayGrow() ? 0 : (int) Math.min(stat.size(), isHead ? Format.HEAD_BYTES : SAMPLE_BYTES);
+        sampleAt = isHead || mayGrow() ? 0 : Math.min((stat.size() - sampleBytes) / 2, FURTHEST_SAMPLE);
+        sampleCrc = sample(head);
+    }
+
+    /** @param from the file, by one of its URLs */
+    byte[] read(Reference from, Piece piece) {
+        Content content;
+        try {
+            long size = mayGrow() ? HttpSource.ANY_SIZE : stat.size();
+            content = source.read(from.as(reference.role()), piece.offset(), piece.length(), size);
+        } catch (BadInput e) {
+            boolean isResized = e.getCause() instanceof HttpSource.Refused refused && refused.isResized();
+            throw isResized ? new BadInput(e.getMessage() + "; " + SteadyReading.WAY_ON, e) : e;
+        }
+        int at = (int) (sampleAt - Math.min(sampleAt, piece.offset()));
+        if (piece.offset() <= sampleAt
+                && sampleAt + sampleBytes <= piece.end()
+                && Crc.of(Arrays.copyOfRange(content.bytes(), at, at + sampleBytes)) != sampleCrc) {
+            throw SteadyReading.changed(reference.shown());
+        }
+        if (!content.stat().version().equals(stat.version())) {
+            hasMoved = true;
+        }
+        return content.bytes();
+    }
+
+    /**
+     * Looks again, and tells whether it has had another version, so that all of it has to be read again. Throws
+     * {@link BadInput} if it is another file.
+     */
+    boolean hasMoved() {
+        if (!isFinished) {
+            return hasMoved && !mayGrow();
+        }
+        Content now = source.head(reference);
+        boolean moved = hasMoved || !now.stat().version().equals(stat.version());
+        if (now.stat().size() != stat.size() || ((moved || stat.version().isEmpty()) && sample(now) != sampleCrc)) {
+            throw SteadyReading.changed(reference.shown());
+        }
+        return moved;
+    }
+
+    private boolean mayGrow() {
+        return !isFinished && !reference.isWhole();
+    }
+
+    private int sample(Content head) {
+        return Crc.of(
+                sampleAt + sampleBytes <= head.bytes().length
+                        ? Arrays.copyOfRange(head.bytes(), (int) sampleAt, (int) sampleAt + sampleBytes)
+                        : source.read(reference, sampleAt, sampleBytes, stat.size())
+                                .bytes());
+    }
+}

@@ -1,0 +1,321 @@
+package hearthcast.server.publish;
+
+import hearthcast.core.catalog.Track;
+import hearthcast.server.format.FileRole;
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.LivePlaylist.Standing;
+import hearthcast.server.publish.Playlist.Item;
+import hearthcast.server.publish.Reference.Kind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A live HLS package. Its packager may rewrite the multivariant playlist as it learns its rungs, and may list a media
+ * playlist before writing it, so players are offered the variants that can be played.
+ */
+final class LiveHls implements LiveManifest {
+    /** How often a fetched top playlist is read while its rungs are well. Each read may open a session at an ad server. */
+    private static final long TOP_EVERY_MS = 10_000;
+
+    private static final int SILENT_SEGMENTS = 3;
+
+    /** A top playlist as players get it, and the keys and side files that it names. */
+    private record Top(Playlist playlist, List<Placed> files) {}
+
+    private final LiveTitle title;
+    private final LiveTitle.Trouble trouble;
+    private final LiveRounds<Watched, Optional<Top>> topRounds = new LiveRounds<>();
+    private final LiveRounds<LivePlaylist, Boolean> rounds = new LiveRounds<>();
+    private final Variants variants = new Variants();
+    private final Watched top;
+    private final boolean sharesTracks;
+
+    /** By path. One that is no longer listed is still followed, for the players that are on it. */
+    private final Map<String, LivePlaylist> media = new LinkedHashMap<>();
+
+    private @Nullable Playlist multivariant;
+    private volatile List<LivePlaylist> listed = List.of();
+    private List<Placed> sessionFiles = List.of();
+    private @Nullable Adoption adoption;
+    private Map<String, String> adopted = Map.of();
+    private String offered = "";
+    private long refreshedMs;
+    private long ladderSinceMs = Long.MAX_VALUE;
+    private long topDueMs = Long.MIN_VALUE;
+
+    /** @param sharesTracks whether the title has another manifest, which may have the same segments */
+    LiveHls(LiveTitle title, Watched top, boolean sharesTracks) {
+        this.title = title;
+        this.trouble = title.new Trouble();
+        this.top = top;
+        this.sharesTracks = sharesTracks;
+    }
+
+    @Override
+    public boolean refresh(boolean takes, long nowMs) {
+        refreshedMs = nowMs;
+        followIntoLadder(nowMs);
+        List<LivePlaylist> earlier = List.copyOf(media.values());
+        boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
+        Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
+        // A new playlist may come of a restart, so the others go first and it follows their numbering.
+        boolean joins = relisted && !earlier.isEmpty() && !earlier.containsAll(listed);
+        if (joins) {
+            earlier.forEach(LivePlaylist::hurry);
+        }
+        Collection<LivePlaylist> due = media.values();
+        Predicate<LivePlaylist> refresh =
+                one -> (!joins || earlier.contains(one)) && one.refresh(imports, takes, nowMs);
+        boolean isLocal = due.stream().noneMatch(LivePlaylist::isFetched);
+        if (isLocal) {
+            return due.stream().filter(refresh).count() > 0 || relisted;
+        }
+        rounds.retain(due);
+        due.forEach(one -> rounds.start(one, () -> refresh.test(one)));
+        return rounds.await(due.size() == 1, nowMs).contains(true) || relisted;
+    }
+
+    @Override
+    public boolean listsSegments() {
+        return listed.stream().anyMatch(one -> one.standing().isRunning() && isVariant(one));
+    }
+
+    @Override
+    public boolean hasUntaken() {
+        return standings().anyMatch(Standing::hasUntaken);
+    }
+
+    @Override
+    public long sightedMs() {
+        return standings().mapToLong(Standing::sightedMs).max().orElse(NEVER);
+    }
+
+    @Override
+    public boolean continuesAdopted() {
+        List<Standing> known = listed.stream()
+                .filter(one -> one.hasSegments() && adopted.containsKey(one.path()))
+                .map(LivePlaylist::standing)
+                .filter(Standing::isRead)
+                .toList();
+        return !known.isEmpty() && known.stream().allMatch(Standing::continuesAdopted);
+    }
+
+    @Override
+    public Set<String> reloaded() {
+        return Set.copyOf(media.keySet());
+    }
+
+    @Override
+    public boolean isReady(boolean partly) {
+        return listed.stream().anyMatch(one -> one.hasSegments() && isVariant(one))
+                && (partly
+                        || listed.stream()
+                                .allMatch(one -> isVariant(one)
+                                        ? one.hasSegments()
+                                        : one.standing().isRead()));
+    }
+
+    @Override
+    public @Nullable RuntimeException problem() {
+        return Stream.concat(
+                        Stream.of(top.problem(), trouble.last()).filter(Objects::nonNull),
+                        standings().flatMap(one -> Stream.ofNullable(one.problem())))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A playlist that fell silent while a rung went on to its end is not waited for. One that outlived that rung may return. */
+    @Override
+    public boolean isEnded() {
+        long endMs = listed.stream()
+                .filter(this::isVariant)
+                .map(LivePlaylist::standing)
+                .filter(Standing::isEnded)
+                .mapToLong(Standing::sightedMs)
+                .max()
+                .orElse(NEVER);
+        List<Standing> running = standings().filter(Standing::isRunning).toList();
+        return !running.isEmpty()
+                && running.stream()
+                        .allMatch(one -> one.isEnded()
+                                || (endMs != NEVER
+                                        && one.sightedMs() <= endMs + segmentMs() / 2
+                                        && one.sightedMs() < refreshedMs - (long) SILENT_SEGMENTS * segmentMs()));
+    }
+
+    @Override
+    public int segmentMs() {
+        return listed.stream()
+                .filter(this::isVariant)
+                .mapToInt(one -> one.standing().segmentMs())
+                .max()
+                .orElse(0);
+    }
+
+    private Stream<Standing> standings() {
+        return listed.stream().map(LivePlaylist::standing);
+    }
+
+    @Override
+    public List<LiveTrack> tracks() {
+        return listed.stream().map(LivePlaylist::track).toList();
+    }
+
+    @Override
+    public Map<String, String> render(boolean ended, int listedTracks) {
+        Map<String, String> texts = new HashMap<>();
+        media.forEach((path, playlist) -> texts.put(path, playlist.render(ended, segmentMs())));
+        if (multivariant != null) {
+            sessionFiles.forEach(placed -> title.files.list(placed, 0));
+            boolean known = tracks().stream().allMatch(one -> one.track() < listedTracks);
+            if (offered.isEmpty() || (known && isReady(true))) {
+                offered = multivariant.without(this::isUnplayable).text();
+            }
+        }
+        if (multivariant != null || (media.isEmpty() && !offered.isEmpty())) {
+            texts.put(top.file().path(), offered);
+        }
+        return texts;
+    }
+
+    @Override
+    public void adopt(Adoption from) {
+        adoption = from;
+        adopted = from.index().playlists();
+        offered = adopted.getOrDefault(top.file().path(), "");
+        if (!offered.isEmpty()) {
+            variants.adopt(PublishedNames.read(top.file().path(), offered));
+        }
+    }
+
+    /** A lone media playlist may become a top playlist. Players keep the last one until a variant can be played. */
+    private void followIntoLadder(long nowMs) {
+        LivePlaylist lone = multivariant == null ? media.get(top.file().path()) : null;
+        ladderSinceMs = lone != null && lone.listsPlaylists() ? Math.min(ladderSinceMs, nowMs) : Long.MAX_VALUE;
+        if (lone != null && ladderSinceMs <= nowMs - (long) SILENT_SEGMENTS * segmentMs() && !rounds.isRunning(lone)) {
+            title.notices.accept(lone.path() + " now lists playlists; players will have to load it again");
+            offered = lone.hasSegments() ? lone.render(false, segmentMs()) : "";
+            media.clear();
+            listed = List.of();
+            topDueMs = Long.MIN_VALUE;
+        }
+    }
+
+    private boolean refreshTop(long nowMs) {
+        boolean isRunning = topRounds.isRunning(top);
+        if (!isRunning && top.isFetched() && nowMs < topDueMs && standings().allMatch(Standing::isWell)) {
+            return false;
+        }
+        Playlist before = multivariant;
+        Supplier<Optional<Top>> poll = () -> Optional.ofNullable(top.poll(
+                nowMs,
+                content -> readTop(PlaylistReader.read(title.source, top.file(), content, Map.of()), before != null)));
+        List<Optional<Top>> polled;
+        if (before == null || !top.isFetched()) {
+            polled = List.of(poll.get());
+        } else {
+            // Its rungs need not wait for it.
+            topRounds.start(top, poll::get);
+            polled = topRounds.await(false, nowMs);
+        }
+        if (polled.isEmpty()) {
+            return false;
+        }
+        topDueMs = top.askedMs() + TOP_EVERY_MS;
+        Playlist read =
+                polled.getFirst().map(one -> trouble.attempt(() -> onTop(one))).orElse(null);
+        if (read != null && multivariant == null) {
+            top.forget(); // It is the one media playlist, which goes on in the same session.
+        }
+        return read != null
+                && (!top.isFetched() || before == null || !before.text().equals(read.text()));
+    }
+
+    private Top readTop(Playlist read, boolean hadVariants) {
+        if (!read.isMultivariant()) {
+            if (hadVariants || !(read.has("EXTINF") || read.has("EXT-X-TARGETDURATION"))) {
+                throw PackageFiles.bad("", read.path() + " lists no variants", null);
+            }
+            return new Top(read, List.of());
+        }
+        // An I-frame playlist points into segments that are each published whole, a moment apart from it.
+        Playlist playable =
+                variants.named(read.without(item -> item.line().tag().equals("EXT-X-I-FRAME-STREAM-INF")));
+        List<Placed> placed = new ArrayList<>();
+        List<Item> lacking = new ArrayList<>();
+        for (Item item : playable.items()) {
+            Reference file = item.reference();
+            if (HlsPackage.isMissingExtra(title.source, item, title.notices)) {
+                lacking.add(item);
+            } else if (file != null && file.kind() != Kind.PLAYLIST) {
+                placed.add(title.place(file));
+            }
+        }
+        return new Top(playable.without(lacking::contains), placed);
+    }
+
+    private Playlist onTop(Top read) {
+        Playlist kept = read.playlist;
+        if (!kept.isMultivariant()) {
+            listed = List.of(follow(top.file(), null));
+            return kept;
+        }
+        listed = kept.references()
+                .filter(file -> file.kind() == Kind.PLAYLIST)
+                .map(file -> follow(file, kept))
+                .distinct()
+                .toList();
+        media.values().removeIf(one -> !one.standing().isRead() && !one.hasSegments() && !listed.contains(one));
+        variants.forget(path -> !media.containsKey(path));
+        sessionFiles = read.files;
+        multivariant = kept;
+        return kept;
+    }
+
+    private LivePlaylist follow(Reference file, @Nullable Playlist listing) {
+        LivePlaylist playlist = media.computeIfAbsent(file.path(), path -> {
+            LivePlaylist fresh =
+                    new LivePlaylist(title, listing == null ? top : new Watched(title, file), this::isInUse);
+            if (adoption != null && adopted.containsKey(path)) {
+                fresh.adopt(Objects.requireNonNull(adopted.get(path)), adoption);
+            }
+            if (!sharesTracks && fresh.track().track() == Track.NONE) {
+                fresh.track().claimTrack();
+            }
+            return fresh;
+        });
+        playlist.moveTo(file);
+        playlist.track()
+                .setGrade(
+                        listing == null ? null : listing.gradeOf(file.path()),
+                        listing != null && listing.isAudio(file.path()),
+                        listing == null ? FileRole.SEGMENT : listing.roleOf(file.path()));
+        return playlist;
+    }
+
+    private boolean isInUse(int track) {
+        return listed.stream().anyMatch(one -> one.track().track() == track);
+    }
+
+    private boolean isVariant(LivePlaylist playlist) {
+        return multivariant == null
+                || multivariant.items().stream().anyMatch(item -> item.line().isUri() && item.lists(playlist.path()));
+    }
+
+    private boolean isUnplayable(Item item) {
+        LivePlaylist playlist =
+                item.reference() == null ? null : media.get(item.reference().path());
+        return item.line().isUri() && playlist != null && !playlist.hasSegments();
+    }
+}

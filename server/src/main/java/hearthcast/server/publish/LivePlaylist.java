@@ -1,0 +1,469 @@
+package hearthcast.server.publish;
+
+import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.LiveTrack.Ready;
+import hearthcast.server.publish.LiveTrack.Taken;
+import hearthcast.server.publish.PackageFiles.Content;
+import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.publish.Rendition.Segment;
+import hearthcast.server.source.HttpSource.Stat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one live media playlist, and decides which of its segments are new and whether its encoder has restarted. One
+ * thread at a time refreshes it, and may wait long for its source. The other methods do not wait for that.
+ */
+final class LivePlaylist {
+    /** How the encoder's playlist stands to what has been taken from it. */
+    private enum Course {
+        CONTINUES,
+        /** It is half written, or a cache's old copy, or the encoder has restarted on files that it did not rewrite. */
+        BEHIND,
+        RESTARTED
+    }
+
+    /**
+     * How it stood after its last refresh.
+     *
+     * @param isRunning whether it has had a segment; until any is to be taken, a listed one counts
+     * @param isWell otherwise the top playlist may have a better URL for it
+     * @param continuesAdopted whether this encoder wrote the last segment that players got from another publisher
+     */
+    record Standing(
+            boolean isRead,
+            boolean isRunning,
+            boolean isWell,
+            boolean isEnded,
+            boolean hasUntaken,
+            boolean continuesAdopted,
+            int segmentMs,
+            long sightedMs,
+            @Nullable RuntimeException problem) {}
+
+    /** For so many segments, a fetched playlist that has gone back over the same bytes is taken for a mirror that lags. */
+    private static final int MOST_LAG = 4;
+
+    /** A duration of more than so many usual ones comes from a jump of the encoder's clock, or is a slate. */
+    private static final int LONGEST_FACTOR = 4;
+
+    /** A new session lists the last segment that was taken among so many of its newest, if at all. */
+    private static final int NEAR_EDGE = 4;
+
+    private final LiveTitle title;
+    private final Watched file;
+    private final LiveTrack track;
+    private final LiveWindow window;
+    private final LiveHistory history;
+    private final LiveTitle.Trouble trouble;
+    private final LiveNumbers numbers = new LiveNumbers();
+
+    private volatile Reference entrance;
+    private volatile boolean isHurried;
+    private volatile boolean listsPlaylists;
+    private volatile Standing standing;
+
+    private @Nullable Playlist latest;
+    private List<Segment> listed = List.of();
+    private long first;
+    private int segmentMs;
+    private boolean ended;
+    private long listedMs;
+    private Course course = Course.CONTINUES;
+    private long behindSinceMs = Long.MAX_VALUE;
+
+    /** The encoder's number of the segment to take next, or -1 for the first that it lists. */
+    private long next = -1;
+
+    private boolean adopted;
+    private boolean leaps;
+    private long missedMs;
+    private boolean continuesAdopted;
+    private boolean isTaking;
+    private boolean shown;
+    private long shownMs;
+    private boolean toldOfLinks;
+
+    /** The highest number that has been listed in this run. */
+    private long edge = -1;
+
+    /** The last number that was listed, and when that was seen to change. */
+    private long newestListed = -1;
+
+    private long sightedMs = LiveManifest.NEVER;
+
+    /** Whether it has stood still since the last segment was taken, as it does while an encoder restarts. */
+    private boolean paused;
+
+    /** Whether it comes from another session than the last segment did. */
+    private boolean moved;
+
+    /** Where a new session with numbers of its own carries on, or -1. */
+    private long resumeAt = -1;
+
+    LivePlaylist(LiveTitle title, Watched file, IntPredicate isBeside) {
+        this.title = title;
+        this.file = file;
+        this.track = new LiveTrack(title, file.file().path(), isBeside);
+        this.window = new LiveWindow(title);
+        this.history = new LiveHistory(title, track, window);
+        this.trouble = title.new Trouble();
+        this.entrance = file.file();
+        this.standing = standing(0);
+    }
+
+    String path() {
+        return entrance.path();
+    }
+
+    boolean isFetched() {
+        return entrance.url() != null;
+    }
+
+    LiveTrack track() {
+        return track;
+    }
+
+    void moveTo(Reference reference) {
+        entrance = reference;
+    }
+
+    /** The next refresh asks its source. */
+    void hurry() {
+        isHurried = true;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    /** Whether it was last read as a top playlist. */
+    boolean listsPlaylists() {
+        return listsPlaylists && standing.problem() != null;
+    }
+
+    boolean hasSegments() {
+        return window.newest() != null;
+    }
+
+    String render(boolean over, int paceMs) {
+        return window.render(over, paceMs);
+    }
+
+    /** Starts from the text that another publisher gave players. */
+    void adopt(String published, Adoption from) {
+        window.adopt(path(), published, from.leap());
+        leaps = from.leap() != null;
+        missedMs = from.missedMs();
+        Placed newest = window.newest();
+        if (newest != null) {
+            track.adopt(newest);
+            adopted = true;
+            standing = standing(0);
+        }
+    }
+
+    /** Tells whether the encoder has written anything. */
+    boolean refresh(Map<String, String> imports, boolean takes, long nowMs) {
+        isTaking |= takes;
+        file.moveTo(entrance);
+        if (isHurried) {
+            isHurried = false;
+            file.hurry();
+        }
+        if (track.isDenied()) {
+            file.onDenied();
+        }
+        Playlist read = file.poll(
+                nowMs,
+                content -> numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports)), track.newest()));
+        // Tokens change the text of a playlist that says nothing new.
+        boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
+        changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next));
+        if (read != null) {
+            onListing(withoutLinks(read), nowMs);
+        }
+        if (course == Course.BEHIND
+                && file.problem() == null
+                && file.file().url() == null
+                && !listed.isEmpty()
+                && nowMs - listedMs > segmentMs / 2) {
+            course = Course.RESTARTED;
+        }
+        Playlist source = latest;
+        if (takes && source != null && course != Course.BEHIND) {
+            changed |= Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs)));
+        }
+        standing = standing(nowMs);
+        return changed;
+    }
+
+    private Playlist parse(Content content, Map<String, String> imports) {
+        Playlist read = hasSegments()
+                ? PlaylistReader.readRunning(title.source, file.file(), content, imports)
+                : PlaylistReader.read(title.source, file.file(), content, imports);
+        listsPlaylists = read.isMultivariant();
+        return read;
+    }
+
+    private Standing standing(long nowMs) {
+        boolean isRunning = hasSegments() || (!isTaking && !listed.isEmpty());
+        return new Standing(
+                latest != null,
+                isRunning,
+                isRunning && file.problem() == null && !track.isDenied() && !file.isStalled(nowMs),
+                ended,
+                !listed.isEmpty()
+                        && (course == Course.RESTARTED
+                                || next < first + listed.size()
+                                || history.owes()
+                                || window.hasUnshown()),
+                continuesAdopted,
+                segmentMs,
+                sightedMs,
+                file.problem());
+    }
+
+    private void onListing(Playlist read, long nowMs) {
+        long firstBefore = first;
+        latest = read;
+        listed = read.segments();
+        listedMs = nowMs;
+        shown = false;
+        first = read.number("EXT-X-MEDIA-SEQUENCE");
+        segmentMs = (int) Math.min(
+                listed.stream().mapToInt(Segment::durationMs).max().orElse(0), (long) LONGEST_FACTOR * usualMs(listed));
+        ended = read.isEnded();
+        moved |= file.hasMoved();
+        paused |= file.isStalled(nowMs);
+        course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
+        behindSinceMs = course == Course.BEHIND ? Math.min(behindSinceMs, nowMs) : Long.MAX_VALUE;
+        resumeAt = course == Course.RESTARTED && moved && !adopted ? findNewest() : -1;
+        long last = first + listed.size() - 1;
+        if (!listed.isEmpty() && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
+            edge = last;
+            file.onNews(usualMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
+        }
+        if (!listed.isEmpty()) {
+            sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
+            newestListed = last;
+        }
+    }
+
+    /** The median duration. */
+    private static int usualMs(List<Segment> segments) {
+        return segments.stream()
+                .mapToInt(Segment::durationMs)
+                .sorted()
+                .skip(segments.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** The number after that of its last segment. */
+    private static long until(Playlist playlist) {
+        return playlist.number("EXT-X-MEDIA-SEQUENCE") + playlist.segments().size();
+    }
+
+    private static List<Object> outline(@Nullable Playlist playlist) {
+        return playlist == null
+                ? List.of()
+                : List.of(
+                        playlist.number("EXT-X-MEDIA-SEQUENCE"),
+                        playlist.items().size(),
+                        playlist.isEnded());
+    }
+
+    private Playlist withoutLinks(Playlist read) {
+        Playlist kept = read.without(
+                item -> item.reference() != null && item.reference().kind() == Kind.LINK);
+        if (!toldOfLinks && kept.items().size() < read.items().size()) {
+            toldOfLinks = true;
+            title.notices.accept(path() + " links to local ads, which are left out; give their whole URLs");
+        }
+        return kept;
+    }
+
+    private boolean take(Playlist source, long nowMs) {
+        boolean restarted = course == Course.RESTARTED;
+        long from = restarted && adopted ? firstMissed() : restarted ? first : Math.max(first, next);
+        from = restarted ? Math.max(from, resumeAt) : from;
+        int stale = ended
+                ? 0
+                : LiveBacklog.stale(listed.subList((int) (from - first), listed.size()), restarted || next < 0);
+        from += stale;
+        restarted |= stale > 0 && next >= 0;
+        List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), nowMs);
+        boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
+        if (restarted) {
+            history.giveUp();
+        } else if (ready.isEmpty()) {
+            history.fill(first, listed, nowMs);
+            // An index is dear, so what is filled in usually waits for the one that the next segment brings.
+            shown &= !window.hasUnshown() || (history.owes() && nowMs - shownMs < 2L * segmentMs);
+        }
+        if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
+            return false;
+        }
+        long oldest = stale > 0 && !restarted && !adopted ? history.reach(source, from) : from;
+        title.leaveRoom((int) (from - oldest));
+        LiveTags.Placing tags = window.placeTags(source, restarted, paused, oldest, from + ready.size(), nowMs);
+        ready = ready.stream()
+                .map(one -> tags.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
+                .toList();
+        List<Taken> taken = track.take(ready, restarted, null);
+        if (oldest < from && taken.getFirst().number == from) {
+            taken = history.begin(listed.subList((int) (oldest - first), (int) (from - first)), taken);
+        }
+        boolean hasNews = !ready.isEmpty() || window.hasUnshown();
+        next = ready.isEmpty() ? next : ready.getLast().number() + 1;
+        Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
+        LiveWindow.Seam seam =
+                window.update(source, tags, taken, restarted, next, added, title.seams.owedBy(path(), sightedMs));
+        title.seams.onSeam(path(), seam, window.discontinuities(), nowMs);
+        if (!taken.isEmpty()) {
+            taken.getLast().date = window.newestDate();
+            title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
+        }
+        if (restarted) {
+            title.notices.accept(
+                    entrance.shown() + " started over or skipped ahead; players will see a discontinuity or a jump");
+        }
+        course = Course.CONTINUES;
+        adopted &= ready.isEmpty();
+        moved &= ready.isEmpty();
+        paused &= ready.isEmpty();
+        shown = true;
+        shownMs = nowMs;
+        return hasNews;
+    }
+
+    /** Another publisher's players have seen this encoder's older segments, as pictures of their own. */
+    private long firstMissed() {
+        int at = listed.size() - 1;
+        for (long leftMs = missedMs - listed.get(at).durationMs();
+                at > 0 && leftMs >= listed.get(at - 1).durationMs(); ) {
+            leftMs -= listed.get(--at).durationMs();
+        }
+        return first + at;
+    }
+
+    /** @param steady whether its numbers may be believed without a request, since they have only gone forward */
+    private Course judge(boolean steady, long nowMs) {
+        long last = first + listed.size() - 1;
+        if (listed.isEmpty()) {
+            return hasSegments() || next >= 0 ? Course.BEHIND : Course.CONTINUES;
+        }
+        if (adopted) {
+            return leaps ? Course.RESTARTED : findAdopted();
+        }
+        if (next < 0 || first == next) {
+            return Course.CONTINUES;
+        }
+        long shared = Math.min(last, next - 1);
+        if (shared < first || !track.run().containsKey(shared)) {
+            return Course.RESTARTED;
+        }
+        if (shared == last && isCutShort(listed.getLast(), last)) {
+            return Course.BEHIND;
+        }
+        if (last < next - 1) {
+            // Mirrors give the same files their own dates.
+            boolean mayLag = file.isFetched() && (nowMs - (long) MOST_LAG * segmentMs < behindSinceMs || isDatedAnew());
+            return isSame(shared, !moved && !mayLag) ? Course.BEHIND : Course.RESTARTED;
+        }
+        // An encoder that restarts and reaches the same number has been silent for a while.
+        if (steady && (last < next || (!file.isStalled(nowMs) && looksSame(shared)))) {
+            return Course.CONTINUES;
+        }
+        // A packager may patch its newest file. An encoder that restarted has written the one before it again too.
+        boolean same = isSame(shared, false) || (last >= next && shared > first && isSame(shared - 1, true));
+        return same ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /** Whether even the newest file has another date. An encoder that has gone back has yet to write that one again. */
+    private boolean isDatedAnew() {
+        Taken newest = track.newest();
+        Reference newestFile = newest == null ? null : newest.segment.reference();
+        Stat then = newest == null ? null : newest.stat;
+        Stat now = newestFile == null || then == null ? null : track.tryStat(newestFile);
+        return now != null && now.isRewriteOf(then);
+    }
+
+    /** Whether the playlist ends in the middle of this segment's name. */
+    private boolean isCutShort(Segment segment, long number) {
+        Reference now = segment.reference();
+        Taken known = track.run().get(number);
+        Reference then = known == null ? null : known.segment.reference();
+        return now != null
+                && then != null
+                && !then.shown().equals(now.shown())
+                && then.shown().startsWith(now.shown());
+    }
+
+    /** A token may be anywhere in a segment's URL, but a new session's segments have to be known by more than their numbers. */
+    private boolean looksSame(long number) {
+        Segment then = Objects.requireNonNull(track.run().get(number)).segment;
+        Segment now = listed.get((int) (number - first));
+        return now.durationMs() == then.durationMs() && (!moved || nameOf(now).equals(nameOf(then)));
+    }
+
+    private static String nameOf(Segment segment) {
+        return segment.reference() == null ? "" : segment.reference().name();
+    }
+
+    /** @param untouched whether a file that was written again, with the same bytes, counts as another */
+    private boolean isSame(long number, boolean untouched) {
+        Taken known = track.run().get(number);
+        Reference then = known == null ? null : known.segment.reference();
+        Reference now = listed.get((int) (number - first)).reference();
+        if (known == null || then == null || now == null) {
+            return known != null;
+        }
+        if (now.url() != null && !now.path().equals(then.path())) {
+            Content content = known.placed == null ? null : track.tryRead(now);
+            return content == null || known.placed == null
+                    ? now.name().equals(then.name())
+                    : known.placed.begins(content.bytes());
+        }
+        if (!now.path().equals(then.path()) || now.offset() != then.offset()) {
+            return false;
+        }
+        if (known.placed == null || (now.url() != null && !now.isWhole())) {
+            return true;
+        }
+        Stat stat = track.tryStat(now);
+        boolean touched = stat != null && now.isWhole() && stat.isRewriteOf(known.stat);
+        if (stat == null || (now.url() != null && !touched && !stat.version().isEmpty())) {
+            return true;
+        }
+        Content content = track.tryRead(now);
+        return !(untouched && touched) && (content == null || known.placed.begins(content.bytes()));
+    }
+
+    /** If this encoder wrote the last segment that players got, they can carry on without noticing. */
+    private Course findAdopted() {
+        long after = findNewest();
+        next = after < 0 ? next : after;
+        continuesAdopted = after >= 0 || next == first;
+        return continuesAdopted ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /** The number after that of the last segment that players got, if it is listed, or else -1. */
+    private long findNewest() {
+        Placed newest = window.newest();
+        for (int i = listed.size() - 1; newest != null && i >= 0; i--) {
+            Reference file = listed.get(i).reference();
+            Content content = file != null && (window.endsWith(file) || (moved && i >= listed.size() - NEAR_EDGE))
+                    ? track.tryRead(file)
+                    : null;
+            if (content != null && newest.seemsToBegin(content.bytes())) {
+                return first + i + 1;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,62 @@
+package hearthcast.server.publish;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the discontinuity numbers of a title's playlists in step, as RFC 8216, 6.2.4, asks. Each restart adds one to the
+ * encoder's own, and a playlist that is new or has been away takes on what the others add. Thread-safe.
+ */
+final class LiveSeams {
+    /** A playlist's newest segment: the encoder's number, what is added to its count, and when it was taken. */
+    record Edge(long number, long added, long takenMs) {}
+
+    private final Map<String, Edge> edges = new HashMap<>();
+
+    /** How many restarts each playlist has counted, the most that any has, and since when. */
+    private final Map<String, Integer> counted = new HashMap<>();
+
+    private int most;
+    private long mostSinceMs;
+    private long mostDiscontinuities;
+
+    /**
+     * The count of discontinuities to come up to, or 0. A playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
+     * own. One that listed its newest segment before that may be about to restart too.
+     */
+    synchronized long owedBy(String path, long sightedMs) {
+        return counted.getOrDefault(path, 0) < most && sightedMs > mostSinceMs ? mostDiscontinuities : 0;
+    }
+
+    synchronized void onSeam(String path, LiveWindow.Seam seam, long discontinuities, long nowMs) {
+        int count = seam == LiveWindow.Seam.JOINED
+                ? most
+                : counted.getOrDefault(path, 0) + (seam == LiveWindow.Seam.MARKED ? 1 : 0);
+        counted.put(path, count);
+        mostSinceMs = count > most ? nowMs : mostSinceMs;
+        mostDiscontinuities = count > most ? discontinuities : mostDiscontinuities;
+        most = Math.max(most, count);
+    }
+
+    synchronized void onTaken(String path, Edge edge) {
+        edges.put(path, edge);
+    }
+
+    /**
+     * What to add for a playlist that starts a run with the encoder's segments {@code first} to {@code last}. Null unless
+     * it is new, or another has gone on without it and is among those segments.
+     */
+    synchronized @Nullable Long addedFor(String path, long first, long last, int segmentMs) {
+        Edge own = edges.get(path);
+        Optional<Edge> latest = edges.values().stream()
+                .filter(other -> own == null
+                        || (other.takenMs > own.takenMs + segmentMs * 3L / 2
+                                && other.number >= first - 1
+                                && other.number <= last + 1))
+                .max(Comparator.comparingLong(Edge::takenMs).thenComparingLong(Edge::added));
+        return latest.map(Edge::added).orElse(null);
+    }
+}

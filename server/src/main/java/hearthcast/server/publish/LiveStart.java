@@ -1,0 +1,119 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.control.Predecessor;
+import hearthcast.server.origin.Claim;
+import hearthcast.server.origin.Superseded;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a publisher that does not stand by. Its edition is always a new one, which ends any other publisher. If the
+ * channel is running, that edition carries its programme on from the last index, so players need not reload.
+ */
+final class LiveStart {
+    /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
+    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+
+    /** @param isClaimed whether its publisher has been shut out, and had written nothing but {@code newest} */
+    private record Running(Title title, TitleIndex index, Map<Integer, Long> newest, boolean isClaimed) {}
+
+    private final Destination destination;
+    private final String name;
+    private final InstantSource calendar;
+    private final Supplier<LiveStream> streams;
+    private final Consumer<String> notices;
+
+    private LiveStream stream;
+    private @Nullable Running running;
+    private boolean leaps;
+
+    LiveStart(
+            Destination destination,
+            String name,
+            InstantSource calendar,
+            LiveStream first,
+            Supplier<LiveStream> streams,
+            Consumer<String> notices) {
+        this.destination = destination;
+        this.name = name;
+        this.calendar = calendar;
+        this.stream = first;
+        this.streams = streams;
+        this.notices = notices;
+    }
+
+    LiveStream stream() {
+        return stream;
+    }
+
+    /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */
+    @Nullable
+    Title proceed(long nowMs) throws IOException {
+        Running from = running;
+        if (from == null) {
+            running = findRunning();
+            return running == null ? stream.start(destination, name, nowMs) : adopt(running, nowMs);
+        }
+        Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
+        if (after == null) {
+            leaps = true;
+            return adopt(from, nowMs);
+        }
+        notices.accept(name + " is running, so its players carry on; unpublish it first to start afresh");
+        stream.moveTo(destination.newTitleId(name));
+        try {
+            return stream.start(destination, name, after, nowMs);
+        } catch (Superseded _) {
+            // A second seal could drive the same standby ahead of it again.
+            leaps = true;
+            running = null;
+            stream = streams.get();
+            return null;
+        }
+    }
+
+    /** Null if players may have had, or may yet get, other segments under the numbers that follow the adopted index. */
+    private @Nullable Predecessor ifNumbersAreFree(Running from) throws IOException {
+        int edition = from.title.id();
+        Predecessor alone = stream.source().wroteAdopted() ? new Rivals(destination).ifUncontested(edition) : null;
+        // A standby takes a claimed edition back if this start is slow.
+        if (alone != null || !from.isClaimed || !from.newest.equals(destination.newest(edition))) {
+            return alone;
+        }
+        Claim last = destination.seal(edition);
+        return last != null && last.newest().equals(from.newest) ? new Predecessor(edition) : null;
+    }
+
+    /** Shuts out its publisher, if that can be done. */
+    private @Nullable Running findRunning() throws IOException {
+        Title title = destination.currentNow(name);
+        Running seen = title == null || !title.live() ? null : read(title, destination.newest(title.id()), false);
+        Claim claim = seen == null ? null : destination.claim(seen.title.id());
+        return seen == null || claim == null ? seen : read(seen.title, claim.newest(), true);
+    }
+
+    private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
+        TitleIndex index = LiveStream.readIndex(destination, newest);
+        return index == null
+                        || index.hasEnded()
+                        || Leap.ageMs(index, calendar) > ABANDONED_AFTER.toMillis()
+                        || !stream.source().canFollow(index)
+                ? null
+                : new Running(title, index, newest, isClaimed);
+    }
+
+    private @Nullable Title adopt(Running from, long nowMs) throws IOException {
+        stream = streams.get();
+        Adoption adoption = new Adoption(
+                from.index, Leap.ageMs(from.index, calendar), leaps ? new Leap(calendar, from.index, false) : null);
+        stream.adopt(destination, from.title, adoption, from.newest, nowMs);
+        return null;
+    }
+}

@@ -1,0 +1,235 @@
+package hearthcast.server.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.Uris;
+import hearthcast.server.format.FileRole;
+import hearthcast.server.publish.Locator.Found;
+import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.source.Urls;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+import org.w3c.dom.Node;
+
+/**
+ * An MPD's links to other documents, none of which may lead a player to a file that the gateway lacks. Remote elements
+ * (ISO/IEC 23009-1, 5.5) are fetched and put in their place, and other links are made to lead to the source. For one
+ * manifest, and one thread at a time.
+ */
+final class MpdLinks {
+    private static final String NOTHING = "urn:mpeg:dash:resolve-to-zero:2013";
+    private static final int MOST_DEPTH = 5;
+    private static final int MOST_REMOTES = 1000;
+    private static final int MAX_REMOTE_BYTES = 1 << 20;
+
+    /** The schemes whose value is a URL: clocks, and manifests to go on to. */
+    private static final String URL_SCHEMES = "(?is)\\s*urn:mpeg:dash:(utc:http-|mpd-chaining:|fallback:).*";
+
+    private final PackageFiles files;
+    private final String path;
+    private final Consumer<String> notices;
+
+    /** An ad server answers differently each time, so a live manifest's link is followed once while it is listed. */
+    private final Map<String, byte[]> remotes = new HashMap<>();
+
+    private final Set<String> listed = new HashSet<>();
+    private final Set<String> told = new HashSet<>();
+    private int followed;
+
+    /** No channel can be played without its licence server, so that element is never just left out. */
+    private @Nullable BadInput refusal;
+
+    private @Nullable WaysOut waysOut;
+
+    MpdLinks(PackageFiles files, String path, Consumer<String> notices) {
+        this.files = files;
+        this.path = path;
+        this.notices = notices;
+    }
+
+    void resolve(Element root, Locator locator) {
+        listed.clear();
+        followed = 0;
+        waysOut = locator.waysOut(uris(root));
+        resolveWithin(root, locator, "", 0);
+        remotes.keySet().retainAll(listed);
+    }
+
+    /** For when the addressing has been read, which some of the other elements add to. */
+    void keepListed(Element root) {
+        ListedElements.keep(root, Objects.requireNonNull(waysOut)::onLeftOut);
+    }
+
+    /** Those that its segments' URLs are made of. */
+    private static Stream<String> uris(Element element) {
+        Stream<String> own = Xml.name(element).equals("BaseURL")
+                ? Stream.of(element.getTextContent().strip())
+                : Stream.of(
+                        element.getAttribute("media"),
+                        element.getAttribute("initialization"),
+                        element.getAttribute("sourceURL"),
+                        "?" + element.getAttribute("queryString"));
+        return Xml.name(element).equals("SegmentTimeline")
+                ? Stream.empty()
+                : Stream.concat(own, Xml.children(element).stream().flatMap(MpdLinks::uris));
+    }
+
+    /** {@code base} is the link that led to these elements. */
+    private void resolveWithin(Element parent, Locator locator, String base, int depth) {
+        for (Element element : Xml.children(parent)) {
+            Node href = Xml.attributeNode(element, "href");
+            try {
+                if (href != null && href.getNodeName().contains(":")) {
+                    follow(element, locator, Urls.join(base, href.getNodeValue().strip()), depth);
+                } else if (!Xml.name(element).equals("SegmentTimeline")) {
+                    leadOut(element);
+                    if (element.getParentNode() != null) {
+                        resolveWithin(element, locator, base, depth);
+                    }
+                }
+            } catch (BadInput | UncheckedIOException e) {
+                if (!files.isLive() || e.equals(refusal)) {
+                    throw e;
+                }
+                tell(element, e.getMessage() + ". The element is left out.");
+                parent.removeChild(element);
+            }
+        }
+    }
+
+    private void follow(Element element, Locator locator, String link, int depth) {
+        String where = path + " (" + Xml.name(element) + " at " + Uris.path(link) + ")";
+        if (!files.isLive() && link.matches("(?is)https?://.*") && !files.allows(Urls.resolve(null, link))) {
+            String outside = outside(element, link);
+            if (outside == null) {
+                element.getParentNode().removeChild(element);
+                return;
+            }
+            Objects.requireNonNull(Xml.attributeNode(element, "href")).setNodeValue(outside);
+            tell(element, where + " is left for players to fetch; --allow-host would have it published.");
+            return;
+        }
+        if (depth == MOST_DEPTH || ++followed > MOST_REMOTES) {
+            throw PackageFiles.bad(where, "its links are too many, or lead in a circle", null);
+        }
+        if (!link.equals(NOTHING)) {
+            String key = element.getAttribute("id") + " " + element.getAttribute("start") + " " + Uris.path(link);
+            key = element.hasAttribute("id") || element.hasAttribute("start") ? key : link;
+            listed.add(key);
+            byte[] bytes = files.isLive() ? remotes.get(key) : null;
+            bytes = bytes != null ? bytes : fetch(locator, link, where);
+            remotes.put(key, bytes);
+            // It may have several elements at its top, or none.
+            String text = new String(bytes, UTF_8).replaceFirst("^[\\s\uFEFF]*(<\\?xml.*?\\?>)?", "");
+            Element remote = Xml.parse(where, ("<remote>" + text + "</remote>").getBytes(UTF_8));
+            if (Xml.children(remote).size()
+                    != Xml.children(remote, Xml.name(element)).size()) {
+                throw PackageFiles.bad(where, "the document there is no " + Xml.name(element), null);
+            }
+            resolveWithin(remote, locator, link, depth + 1);
+            List<Element> found = Xml.children(remote);
+            for (String kept : List.of("id", "start")) {
+                if (!found.isEmpty()
+                        && element.hasAttribute(kept)
+                        && !found.getFirst().hasAttribute(kept)) {
+                    found.getFirst().setAttribute(kept, element.getAttribute(kept));
+                }
+            }
+            found.forEach(one -> element.getParentNode()
+                    .insertBefore(element.getOwnerDocument().importNode(one, true), element));
+        }
+        element.getParentNode().removeChild(element);
+    }
+
+    /** A live link that fails is not tried again, since its period would come after its time. */
+    private byte[] fetch(Locator locator, String link, String where) {
+        try {
+            Found found;
+            try {
+                found = locator.locate(link, Kind.ASSET, false);
+            } catch (BadInput e) {
+                throw PackageFiles.bad(where, String.valueOf(e.getMessage()), e);
+            }
+            return files.read(
+                            Reference.whole(Kind.ASSET, found.path(), found.url(), where)
+                                    .as(FileRole.ANYTHING),
+                            MAX_REMOTE_BYTES)
+                    .bytes();
+        } catch (BadInput | UncheckedIOException e) {
+            if (!files.isLive()) {
+                throw e;
+            }
+            notices.accept(e.getMessage() + ". The element is left out.");
+            return new byte[0];
+        }
+    }
+
+    private void leadOut(Element element) {
+        for (Node link : linksOf(element)) {
+            String uri = link.getTextContent().strip();
+            if (!uri.isEmpty() && element.getParentNode() != null) {
+                leadOut(element, link, uri);
+            }
+        }
+    }
+
+    private void leadOut(Element element, Node link, String uri) {
+        String outside = outside(element, uri);
+        if (outside == null) {
+            element.getParentNode().removeChild(element);
+            return;
+        }
+        if (!Uris.isAbsolute(outside)) {
+            throw PackageFiles.bad(
+                    path + " (" + Xml.name(element) + ")",
+                    Uris.path(uri) + " would not be found at the gateway; give its whole URL",
+                    null);
+        }
+        link.setTextContent(outside);
+    }
+
+    private @Nullable String outside(Element element, String uri) {
+        boolean isForKeys = Xml.name(element).matches("(?i)laurl|certurl")
+                || Xml.attributeNode(element, "licenseUrl") != null
+                || Xml.attributeNode(element, "keyUriTemplate") != null;
+        try {
+            WaysOut ways = Objects.requireNonNull(waysOut);
+            return isForKeys ? ways.licence(uri) : ways.link(uri);
+        } catch (BadInput e) {
+            refusal = PackageFiles.bad(path + " (" + Xml.name(element) + ")", String.valueOf(e.getMessage()), e);
+            throw refusal;
+        }
+    }
+
+    private static List<Node> linksOf(Element element) {
+        List<Node> links = new ArrayList<>();
+        if (Xml.name(element).matches("(?i)laurl|certurl|ImportedMPD")
+                && Xml.children(element).isEmpty()) {
+            links.add(element);
+        }
+        if (element.getAttribute("schemeIdUri").matches(URL_SCHEMES) && element.hasAttribute("value")) {
+            links.add(element.getAttributeNode("value"));
+        }
+        Stream.of("url", "uri", "reportingUrl", "licenseUrl", "keyUriTemplate")
+                .flatMap(name -> Stream.ofNullable(Xml.attributeNode(element, name)))
+                .forEach(links::add);
+        return links;
+    }
+
+    private void tell(Element element, String notice) {
+        if (told.add(files.isLive() ? Xml.name(element) : notice)) {
+            notices.accept(notice);
+        }
+    }
+}

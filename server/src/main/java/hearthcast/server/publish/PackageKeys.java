@@ -1,0 +1,68 @@
+package hearthcast.server.publish;
+
+import hearthcast.client.hls.Uris;
+import java.net.URI;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Tells a key file in a package from a key server on the same host. A copied key goes to any enrolled home, past
+ * the operator's check, and one that is left costs a player only a request. So in doubt it is left.
+ */
+final class PackageKeys {
+    private static final Pattern FILE = Pattern.compile("(?is)[^/].*\\.\\w+");
+    private static final Pattern SCRIPT =
+            Pattern.compile("(?i)\\.(?:(?:php|as[hpm]|jsp|cgi)\\w*|do|pl|py|rb|cfm|action|json)(?:/|$)");
+    private static final Pattern KEY_FILE = Pattern.compile("(?is).*\\.(key|bin)");
+
+    /** Too short to be a signature, or a few words and numbers. */
+    private static final Pattern PLAIN =
+            Pattern.compile(".{0,9}|(?:\\p{Lu}?\\p{Ll}{2,20}+|\\p{Lu}{2,20}+|\\p{Lo}++|[0-9]{1,14}+[kpx]?){1,4}");
+
+    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-");
+    private static final Pattern PARAMETER = Pattern.compile("\\w=[^=/]");
+
+    private PackageKeys() {}
+
+    /** A source may admit its publisher by a folder, and then no request shows that a key below it is guarded. */
+    static boolean hasPlainFolders(URI key) {
+        String folders = Locator.folderOf(key.getPath());
+        return !hasParameter(folders)
+                && !UUID.matcher(folders).find()
+                && Stream.of(folders.split("[^\\p{L}\\p{N}]")).allMatch(PLAIN.asMatchPredicate());
+    }
+
+    static boolean hasParameter(String path) {
+        return PARAMETER.matcher(path).find();
+    }
+
+    /** @param tokens the query parameters that the playlist and its segments have, which so cannot choose a key */
+    static boolean isFile(String uri, Set<String> tokens) {
+        String path = Uris.path(uri);
+        Set<String> parameters = WebFolder.parameters(uri).keySet();
+        return FILE.matcher(path).matches()
+                && !isScript(path)
+                && (parameters.isEmpty()
+                        || (tokens.containsAll(parameters)
+                                && KEY_FILE.matcher(path).matches()));
+    }
+
+    /**
+     * ffmpeg may write a key file's whole path, unescaped. One that leaves the folder is refused when it is located, and a
+     * folder on disk is no script, whatever its name.
+     */
+    static boolean isLocalFile(String uri, Set<String> tokens) {
+        String name = uri.replaceFirst("^/[^?]*/|^/", "");
+        return isFile(name, tokens) || isFile(name.replace('#', '_'), tokens);
+    }
+
+    static boolean isScript(String path) {
+        return SCRIPT.matcher(path).find();
+    }
+
+    /** Whether a redirect led to the same file on another host or under a token, and not to a key server. */
+    static boolean isSameFile(URI asked, URI reached) {
+        return reached.getPath().endsWith(asked.getPath());
+    }
+}

@@ -1,0 +1,51 @@
+package hearthcast.server.publish;
+
+import hearthcast.server.control.Predecessor;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one publisher whether another can have numbered an edition's segments behind its back. Origins cannot: they may be out
+ * of reach, or come back with old disks. So control counts every standby before it may claim an edition, which is long before it
+ * needs to, and the takeover itself still works while control is down. Thread-safe.
+ */
+final class Rivals {
+    private final Destination destination;
+    private final Set<Integer> counted = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> written = ConcurrentHashMap.newKeySet();
+
+    Rivals(Destination destination) {
+        this.destination = destination;
+    }
+
+    /** On return this publisher may claim the edition. Its first publisher always may. */
+    void join(int edition) throws IOException {
+        if (!written.contains(edition) && !counted.contains(edition)) {
+            count(edition);
+        }
+    }
+
+    private synchronized void count(int edition) throws IOException {
+        if (!counted.contains(edition)) {
+            destination.standBy(edition);
+            counted.add(edition);
+        }
+    }
+
+    void onWriting(int edition) {
+        written.add(edition);
+    }
+
+    /**
+     * Null unless all of the edition's numbers are sure to be those of its first publisher. Then that one's
+     * encoder's segments may go on without a {@link Leap}.
+     */
+    @Nullable
+    Predecessor ifUncontested(int edition) throws IOException {
+        // Once a standby has written, the first publisher stands by in turn, and is not counted.
+        int harmless = counted.contains(edition) && !written.contains(edition) ? 1 : 0;
+        return destination.standbys(edition) > harmless ? null : new Predecessor(edition, harmless);
+    }
+}

@@ -1,0 +1,189 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.Uris;
+import hearthcast.server.publish.Input.Keys;
+import hearthcast.server.source.Urls;
+import java.net.URI;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What players get of one manifest's links to things outside the title: key servers, ads, clocks. Nothing tells a token from
+ * any other part of a URL, so a private source's link passes only for a host that the operator has named. What cannot be
+ * published without its link is a {@link BadInput}, with only the cause.
+ */
+final class WaysOut {
+    private static final String LEAVE_REMEDY = "--leave-keys sends players to the source with credentials of their own";
+    static final String KEY_REMEDIES = "--copy-keys gives the key to every enrolled home, and " + LEAVE_REMEDY;
+
+    private final Locator locator;
+    private final Keys keys;
+
+    /** Null unless the source is private. */
+    private final @Nullable WebFolder web;
+
+    /** The names in the queries with which the package is fetched. */
+    private final Set<String> parameters = new HashSet<>();
+
+    /** The values in those queries, and the names of the folders from which it is fetched. */
+    private final Set<String> steps = new HashSet<>();
+
+    /** @param own the URLs of the manifests, and the URIs of the files that this one lists */
+    WaysOut(Locator locator, Keys keys, @Nullable WebFolder web, Stream<String> own) {
+        this.locator = locator;
+        this.keys = keys;
+        this.web = web;
+        own.forEach(uri -> {
+            parameters.addAll(WebFolder.parameters(uri).keySet());
+            steps.addAll(WebFolder.parameters(uri).values());
+            steps.addAll(stepsOf(Locator.folderOf(Uris.path(uri))));
+        });
+    }
+
+    void onLeftOut(String what) {
+        tell("Players do not get " + what + ", which may hold a token; --public-urls passes it.");
+    }
+
+    /** How a player reaches at the source something that playing does not need. Null if the link is to be left out. */
+    @Nullable
+    String link(String uri) {
+        String link = locator.outside(uri);
+        if (web == null) {
+            return link;
+        }
+        if (!isNamed(link)) {
+            tell("A link is left out, as it may hold a token; " + remedy(link) + ".");
+            return null;
+        }
+        String left = without(link, this::isCarried);
+        if (!left.equals(link)) {
+            tell("A link loses a parameter that the package is fetched with; --public-urls passes it.");
+        }
+        return left;
+    }
+
+    String licence(String uri) {
+        return server(uri, false);
+    }
+
+    /**
+     * How a player reaches a key, or null if it is copied.
+     *
+     * @param isPlain whether the URI gives the key itself, and is no DRM system's
+     */
+    @Nullable
+    String key(String uri, boolean isPlain) {
+        if (locator.url() == null && locator.elsewhere(uri) == null) {
+            if (keys != Keys.ALL && !PackageKeys.isLocalFile(uri, parameters)) {
+                throw new BadInput(Uris.path(uri) + " may be a key server, and would not be found at the gateway; give"
+                        + " its whole URL, or --copy-keys to give the file to every enrolled home");
+            }
+            return null;
+        }
+        String link = locator.outside(uri);
+        if (keys == Keys.ALL && isPlain && locator.mayFetch() && link.matches("(?is)https?://.*")) {
+            return null;
+        }
+        // Whether a file needs a query or a header shows when it is fetched.
+        if (keys != Keys.LOCAL_FILES && PackageKeys.isFile(uri, parameters) && locator.elsewhere(uri) == null) {
+            return null;
+        }
+        String folder = Locator.folderOf(Uris.path(Objects.toString(locator.url(), "")));
+        if (keys == Keys.OPEN_FILES
+                && web != null
+                && !folder.isEmpty()
+                && link.startsWith(folder)
+                && PackageKeys.isFile(link.substring(folder.length()), parameters)
+                && !isNamed(link)
+                && !isApart(link)) {
+            tell("A key file in the package's folder is copied for every enrolled home; " + LEAVE_REMEDY + ".");
+            return null;
+        }
+        return server(uri, isPlain);
+    }
+
+    /** A key or licence server would deny a player whose link has lost a part, so that is never done unasked. */
+    private String server(String uri, boolean isPlain) {
+        String link = locator.outside(uri);
+        if (web == null || link.regionMatches(true, 0, "data:", 0, 5)) {
+            return link;
+        }
+        String left = keys == Keys.LOCAL_FILES ? without(link, this::isCarried) : link;
+        if (isNamed(link) && left.equals(without(left, this::isCarried))) {
+            return left;
+        }
+        String bare = without(left, _ -> true);
+        // A DRM system's own scheme names a key, and leads to no server.
+        boolean mayShowPath =
+                keys == Keys.LOCAL_FILES || isNamed(link) || isApart(link) || !link.matches("(?is)(https?:)?//.*");
+        boolean hasLogin = Uris.path(link).matches("(?s)[^/]*//[^/]*@.*|.*;\\w+=.*");
+        if (mayShowPath && !hasLogin && bare.equals(left)) {
+            return bare;
+        }
+        if (mayShowPath && !hasLogin && isPlain && web.ignoresQuery(link)) {
+            tell("A key's URL loses its query, without which its server gives the same key; " + remedy(link) + ".");
+            return bare;
+        }
+        String copy = isPlain ? "--copy-keys gives the key to every enrolled home; " : "";
+        boolean isCarried = !left.equals(without(left, this::isCarried));
+        throw new BadInput("its URL may hold a token, which every home would get; " + copy
+                + (isCarried ? LEAVE_REMEDY + "; --public-urls passes it as it is" : remedy(link)));
+    }
+
+    private boolean isNamed(String link) {
+        return web != null && web.input().linkHosts().stream().anyMatch(host -> host.covers(link));
+    }
+
+    /** Whether it leads to a host of the package, by a path that has no parameter and nothing of the package's own URLs. */
+    private boolean isApart(String link) {
+        return web != null
+                && web.allows(Urls.resolve(null, link))
+                && !PackageKeys.hasParameter(Uris.path(link))
+                && Collections.disjoint(steps, stepsOf(link));
+    }
+
+    private boolean isCarried(String pair) {
+        return parameters.contains(pair.split("=", 2)[0]);
+    }
+
+    /** Each player fills in a variable that is left with a value of its own, so that stays. */
+    private static String without(String link, Predicate<String> isUnwanted) {
+        String path = Uris.path(link);
+        List<String> all = Stream.of(link.substring(Math.min(link.length(), path.length() + 1))
+                        .split("&"))
+                .filter(pair -> !pair.isEmpty())
+                .toList();
+        List<String> kept = all.stream()
+                .filter(pair -> pair.matches("[\\w-]*=\\{\\$[\\w-]+}") || !isUnwanted.test(pair))
+                .toList();
+        return kept.equals(all) ? link : path + (kept.isEmpty() ? "" : "?") + String.join("&", kept);
+    }
+
+    private static Set<String> stepsOf(String uri) {
+        return Stream.of(Uris.path(uri)
+                        .replaceFirst("^(?:[A-Za-z]+:)?//[^/]*", "")
+                        .split("/"))
+                .filter(step -> !step.isEmpty())
+                .map(Uris::decode)
+                .collect(Collectors.toSet());
+    }
+
+    private static String remedy(String link) {
+        URI url = Urls.resolve(null, Uris.path(link));
+        return "if it is no secret, give " + (url == null ? "--public-urls" : "--link-host " + url.getRawAuthority());
+    }
+
+    private void tell(String notice) {
+        if (web != null) {
+            web.tell(notice);
+        }
+    }
+}

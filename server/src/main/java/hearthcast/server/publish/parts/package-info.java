@@ -1,8 +1,0 @@
-/**
- * Publishes a low-latency source's parts as they are made. It runs beside the live publisher, which only tells it what it has
- * taken, so whole segments never depend on anything here.
- */
-@NullMarked
-package hearthcast.server.publish.parts;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,49 @@
+package hearthcast.server.publish;
+
+import static hearthcast.server.source.Cdn.media;
+import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.server.source.Cdn;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class InPlaceLinksTest {
+    @Test
+    void eachLinkHasTheQueryThatItsFileWasReadWith() throws IOException {
+        try (Cdn cdn = new Cdn()) {
+            cdn.script = ask -> !ask.query().equals(ask.name().equals("ad.ts") ? "sig=own" : "token=top")
+                    ? status(403)
+                    : ok(
+                            ask.name().endsWith(".ts")
+                                    ? media("video")
+                                    : "#EXTM3U\n#EXTINF:2,\na.ts\n#EXTINF:2,\nad.ts?sig=own\n");
+            Edition edition =
+                    new Edition(new Input(List.of(cdn.url("/v.m3u8?token=top").toString()), cdn.access()));
+
+            assertThat(edition.parts().stream().map(Edition.Part::location).filter(Objects::nonNull))
+                    .map(location -> location.url())
+                    .containsExactly(cdn.url("/a.ts?token=top"), cdn.url("/ad.ts?sig=own"));
+        }
+    }
+
+    @Test
+    void aLinkHasTheSignatureThatWasRenewedWhileItsFileWasRead() throws IOException {
+        try (Cdn cdn = new Cdn()) {
+            AtomicInteger signature = new AtomicInteger(1);
+            cdn.script = ask -> ask.name().equals("v.m3u8")
+                    ? ok("#EXTM3U\n#EXTINF:2,\na.ts?sig=" + signature + "\n")
+                    : ask.query().equals("sig=" + signature) ? ok(media("video")) : status(403);
+            Edition edition = new Edition(new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access()));
+            signature.set(2);
+            Edition.Part part = edition.parts().getFirst();
+
+            assertThat(part.content().get()).hasSize(6);
+            assertThat(part.location().url()).isEqualTo(cdn.url("/a.ts?sig=2"));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package hearthcast.transport.net;
+
+import hearthcast.BadInput;
+import hearthcast.protocol.Address;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/** An origin's UDP socket and TCP listener, on one address and port. */
+public final class Endpoint implements AutoCloseable {
+    /** A port that is free for UDP may be taken for TCP. */
+    private static final int FREE_PORT_ATTEMPTS = 50;
+
+    private static final int BACKLOG = 4_096;
+    private static final int ACCEPTS_PER_TURN = 64;
+    private static final long ACCEPT_AGAIN_US = 100_000;
+
+    /** Where the kernel cannot be asked what is unsent, a small buffer bounds it. */
+    private static final int PORTABLE_SEND_BUFFER_BYTES = 64 << 10;
+
+    private final Loop loop;
+    private final DatagramSocket socket;
+    private final ServerSocketChannel listener;
+    private volatile @Nullable Uploaders uploaders;
+
+    private Endpoint(Loop loop, DatagramSocket socket) {
+        this.loop = loop;
+        this.socket = socket;
+        listener = loop.newListener();
+        // A loop that is running late must take many in a turn, or it falls further behind, and yet get to its timers.
+        // Netty's epoll guesses from the last descriptor's number that no more are waiting, and takes one.
+        listener.config()
+                .setBacklog(BACKLOG)
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(ACCEPTS_PER_TURN));
+        listener.pipeline().addLast(new Acceptor());
+        loop.netty().register(listener).syncUninterruptibly();
+        ChannelFuture bound = listener.bind(Addresses.toSocket(address())).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new BadInput(
+                    "cannot listen on TCP " + Address.format(address()) + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+    }
+
+    /** Call off the loop. Port 0 takes a free one. */
+    public static Endpoint bind(Loop loop, long address) {
+        for (int attempt = 1; ; attempt++) {
+            DatagramSocket socket = DatagramSocket.bind(loop, address);
+            try {
+                return new Endpoint(loop, socket);
+            } catch (BadInput taken) {
+                if (Address.port(address) != 0 || attempt == FREE_PORT_ATTEMPTS) {
+                    throw taken;
+                }
+            }
+        }
+    }
+
+    /** Until this is called, connections are reset. Those that it has handed over end with their loops. */
+    public void serve(Uploaders by) {
+        uploaders = by;
+    }
+
+    public DatagramSocket socket() {
+        return socket;
+    }
+
+    public long address() {
+        return socket.address();
+    }
+
+    @Override
+    public void close() {
+        if (listener.isOpen()) {
+            listener.close().awaitUninterruptibly();
+        }
+        socket.close();
+    }
+
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            SocketChannel channel = (SocketChannel) accepted;
+            channel.config().setSoLinger(0);
+            if (!loop.isEpoll()) {
+                channel.config().setSendBufferSize(PORTABLE_SEND_BUFFER_BYTES);
+            }
+            Uploaders by = uploaders;
+            if (by == null) {
+                channel.unsafe().closeForcibly();
+            } else {
+                by.accept(channel);
+            }
+        }
+
+        /** Out of descriptors, most likely. Trying again at once would spin. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+            listener.config().setAutoRead(false);
+            loop.after(ACCEPT_AGAIN_US, () -> listener.config().setAutoRead(true));
+        }
+    }
+}
