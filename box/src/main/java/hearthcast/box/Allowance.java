@@ -1,6 +1,7 @@
 package hearthcast.box;
 
 import hearthcast.client.directory.Reckoning;
+import hearthcast.common.io.SmallFile;
 import hearthcast.daemon.MirroredFile;
 import hearthcast.protocol.Tuning;
 import hearthcast.transport.net.Budget;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Under a monthly limit, bytes are counted on disk before they are sent, a step at a time. So neither a crash nor a
  * disk that takes no writes lets more out than the limit; a crash forfeits at most one step. A count that is
- * lost forfeits the rest of the month.
+ * lost forfeits the rest of the month, and one that cannot be read does so until it can.
  */
 final class Allowance implements Budget {
     /** Why the box is lending nothing. */
@@ -48,6 +49,9 @@ final class Allowance implements Budget {
     private static final int LEAST_STEPS_A_MONTH = 100;
     private static final int LEAST_STEP_BYTES = 1 << 20;
 
+    /** Reading a bad block can hold a disk up for seconds, so it is tried ever less often. */
+    private static final int MOST_CHECKPOINTS_PER_READ = 64;
+
     private final Household household;
     private final Clock clock;
     private final Supplier<@Nullable Instant> serversCalendar;
@@ -66,6 +70,8 @@ final class Allowance implements Budget {
     /** The last second in which the calendar was found to allow uploads. */
     private long openSecond = Long.MIN_VALUE;
 
+    private long checkpoints;
+    private boolean isReadDue = true;
     private boolean isSaving;
     private long savingSinceMs;
     private @Nullable String trouble;
@@ -94,16 +100,21 @@ final class Allowance implements Budget {
         stepBytes = Math.max(
                 LEAST_STEP_BYTES,
                 Math.min(household.uploadBytesPerS() * STEP_S, household.monthlyBytes() / LEAST_STEPS_A_MONTH));
+        int keptBefore = SmallFile.keptAside(file).size();
         try {
             usage = Usage.read(file, hasLent);
         } catch (IOException e) {
             followCalendar();
             usage.add(isLimited ? household.monthlyBytes() : 0);
+            if (SmallFile.keptAside(file).size() > keptBefore) {
+                usage.markAssumed();
+            }
+            String until = usage.isAssuming() ? "it can be read, or until next month" : "next month";
             LOG.warn(
                     "Cannot read {} ({}); {}",
                     file,
-                    e.getMessage(),
-                    isLimited ? "uploading nothing until next month, to keep the monthly limit" : "counting from 0");
+                    usage.isAssuming() ? "the disk fails" : e.getMessage(),
+                    isLimited ? "uploading nothing until " + until + ", to keep the monthly limit" : "counting from 0");
         }
         save(0);
     }
@@ -117,6 +128,9 @@ final class Allowance implements Budget {
 
     /** Why the monthly limit cannot be kept except by uploading nothing, if that is so. */
     synchronized @Nullable String trouble() {
+        if (isLimited && usage.isAssuming() && monthBytes() >= household.monthlyBytes() && usage.isMonthAssumed()) {
+            return "cannot read the month's count, which was in " + file;
+        }
         boolean isStuck = isSaving && clock.millis() - savingSinceMs > STUCK_AFTER_MS;
         return !isLimited ? null : isStuck ? "a write of " + file + " hangs" : trouble;
     }
@@ -138,9 +152,12 @@ final class Allowance implements Budget {
         return trouble() == null && leftBytes() > 0;
     }
 
-    /** Call every few seconds: tries a failed write again, and saves a count that no limit needed saved ahead. */
+    /** Call every few seconds: tries a failed write or read again, and saves a count that no limit needed saved ahead. */
     synchronized void checkpoint() {
-        if (trouble != null || savedBytes < usage.totalBytes()) {
+        checkpoints++;
+        isReadDue |=
+                usage.isAssuming() && (Long.bitCount(checkpoints) == 1 || checkpoints % MOST_CHECKPOINTS_PER_READ == 0);
+        if (trouble != null || isReadDue || savedBytes < usage.totalBytes()) {
             saveSoon(Math.max(0, savedBytes - usage.totalBytes()));
         }
     }
@@ -214,19 +231,33 @@ final class Allowance implements Budget {
     }
 
     private void save(long aheadBytes) {
+        Usage found = takeReadTurn() ? Usage.readAside(file) : null;
         byte[] content;
         long totalBytes;
         synchronized (this) {
+            if (found != null) {
+                usage.takeBack(found);
+                savedBytes = 0;
+            }
             monthBytes();
             content = usage.toBytes(aheadBytes);
             totalBytes = usage.totalBytes() + aheadBytes;
         }
         try {
             MirroredFile.write(file, content);
+            if (found != null) {
+                SmallFile.discardAside(file);
+            }
             onSaved(totalBytes);
         } catch (IOException e) {
             report("cannot write " + file + " (" + e.getMessage() + ")");
         }
+    }
+
+    private synchronized boolean takeReadTurn() {
+        boolean wasDue = isReadDue;
+        isReadDue = false;
+        return wasDue && usage.isAssuming();
     }
 
     private synchronized void onSaved(long totalBytes) {

@@ -1,6 +1,7 @@
 package hearthcast.box;
 
 import hearthcast.box.files.NoRoom;
+import hearthcast.common.io.SmallFile;
 import hearthcast.core.box.Cache;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
@@ -98,7 +99,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
                 new CacheWriter.Listing(shelfFile, this::shelfEntries),
                 new CacheWriter.Listing(runFile, this::runEntries),
                 key -> onFull(key, true));
-        recover(learner);
+        recover(learner, shelfFile, runFile);
     }
 
     /** The listener hears, on any thread, of each segment that the core put here and that is gone. */
@@ -417,13 +418,20 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         while (!room.fits(bytes) && dropSpares()) {}
     }
 
-    private synchronized void recover(Learner learner) throws IOException {
+    private synchronized void recover(Learner learner, Path shelfFile, Path runFile) throws IOException {
         files.takeStock(room::add);
         deleteAll(room.keys().filter(key -> room.bytes(key) < Manifest.BYTES));
         learnNonces();
         learner.learn(titles());
-        shelves.listShelvesOf(room.keys().filter(shelves.old::covers));
+        // A list that could not be read may have had any segment, so those that are here take its place.
+        boolean mayListAny = !SmallFile.keptAside(shelfFile).isEmpty();
+        shelves.listShelvesOf(room.keys().filter(key -> mayListAny || shelves.old.covers(key)));
         shelves.keepComplete(this::has);
+        if (!SmallFile.keptAside(runFile).isEmpty()) {
+            shelves.listRunsOf(room.keys().filter(key -> !shelves.covers(key)));
+            shelves.keepComplete(this::has);
+            writer.onRunsChanged();
+        }
         deleteAll(room.keys().filter(key -> !shelves.covers(key) && !shelves.old.covers(key)));
         shelves.old.keepThoseOf(room.keys().filter(key -> !shelves.covers(key)));
         makeRoomFor(0);
@@ -438,5 +446,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
             saveShelf(highestFirst.next(), 0);
         }
         writer.onShelvesChanged(shelves.count());
+        SmallFile.discardAside(shelfFile);
+        SmallFile.discardAside(runFile);
     }
 }

@@ -1,10 +1,10 @@
 package hearthcast.box;
 
-import hearthcast.box.files.SmallFile;
 import hearthcast.box.receipts.FileReceiptStore;
 import hearthcast.client.HomeHost;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.SmallFile;
 import hearthcast.common.process.Resources;
 import hearthcast.core.Home;
 import hearthcast.core.box.Offer;

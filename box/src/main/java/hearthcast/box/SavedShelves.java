@@ -67,6 +67,11 @@ final class SavedShelves {
         keys.forEach(key -> masks.put(Shelf.of(key), -1));
     }
 
+    /** The same for their runs. */
+    void listRunsOf(LongStream keys) {
+        keys.forEach(key -> runs.add(key - SegmentKey.sequence(key) % Shelf.RUN));
+    }
+
     /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment or a lower tier. */
     void keepComplete(LongPredicate isStored) {
         for (Map.Entry<Integer, Integer> shelf : masks.entrySet()) {

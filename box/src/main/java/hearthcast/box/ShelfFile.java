@@ -1,8 +1,8 @@
 package hearthcast.box;
 
-import hearthcast.box.files.SmallFile;
 import hearthcast.common.io.Crc;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.SmallFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package hearthcast.box;
 
-import hearthcast.box.files.SmallFile;
+import hearthcast.common.io.SmallFile;
 import hearthcast.daemon.MirroredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Usage {
     private static final int MAGIC = 'H' << 24 | 'C' << 16 | 'U' << 8;
     private static final int VERSION = 2;
+
+    /** Version 2, after the bytes that were {@link #assumed}. */
+    private static final int VERSION_ASSUMING = 3;
+
+    private static final long NOTHING = -1;
     private static final int VERSION_1_BYTES = 2 * Integer.BYTES + Long.BYTES;
     private static final int MONTH_BYTES = Integer.BYTES + 2 * Long.BYTES;
     private static final int YEAR = 12;
@@ -44,18 +49,42 @@ final class Usage {
     /** Where the server's month began. */
     private long serversStart = Long.MAX_VALUE;
 
+    /** What the total began with in place of a count that may yet be read. The months that start at 0 include it. */
+    private long assumed = NOTHING;
+
     /** Fails if the file is damaged beyond repair, or is missing although the box has lent before. */
     static Usage read(Path file, boolean hasLent) throws IOException {
-        Usage usage = new Usage();
         byte[] stored = SmallFile.read(file).orElse(null);
         if (stored == null && hasLent) {
             throw new IOException("it is lost");
-        } else if (stored == null) {
-            return usage;
         }
+        return stored == null ? new Usage() : parse(stored);
+    }
+
+    /** The count that was last set aside, or null while it, or an earlier one that it needs, cannot be read. */
+    static @Nullable Usage readAside(Path file) {
+        Usage whole = null;
+        for (Path aside : SmallFile.keptAside(file)) {
+            try {
+                Usage next = parse(SmallFile.readWhole(aside).orElse(new byte[0]));
+                if (whole != null) {
+                    next.takeBack(whole);
+                }
+                whole = next.isAssuming() ? null : next;
+            } catch (IOException stillUnreadable) {
+                whole = null;
+            }
+        }
+        return whole;
+    }
+
+    private static Usage parse(byte[] stored) throws IOException {
+        Usage usage = new Usage();
         byte[] content = MirroredFile.content(stored);
         ByteBuffer in = ByteBuffer.wrap(content == null ? stored : content);
-        if (content != null && in.getInt() == (MAGIC | VERSION)) {
+        int version = content == null ? 0 : in.getInt() ^ MAGIC;
+        if (version == VERSION || version == VERSION_ASSUMING) {
+            usage.assumed = version == VERSION ? NOTHING : in.getLong();
             while (in.remaining() > MONTH_BYTES) {
                 usage.earlier.put(in.getInt(), new Span(in.getLong(), in.getLong()));
             }
@@ -76,8 +105,13 @@ final class Usage {
 
     /** The content of its {@link MirroredFile}, as if so many more bytes had been sent already. */
     byte[] toBytes(long aheadBytes) {
-        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + (earlier.size() + 1) * MONTH_BYTES);
-        out.putInt(MAGIC | VERSION);
+        ByteBuffer out = ByteBuffer.allocate(
+                Integer.BYTES + (isAssuming() ? Long.BYTES : 0) + (earlier.size() + 1) * MONTH_BYTES);
+        if (isAssuming()) {
+            out.putInt(MAGIC | VERSION_ASSUMING).putLong(assumed);
+        } else {
+            out.putInt(MAGIC | VERSION);
+        }
         earlier.forEach((number, span) -> out.putInt(number).putLong(span.start).putLong(span.end));
         return out.putInt(month).putLong(start).putLong(total + aheadBytes).array();
     }
@@ -132,6 +166,47 @@ final class Usage {
         if (earlier.size() > MONTHS_KEPT) {
             earlier.pollFirstEntry();
         }
+    }
+
+    /** Notes that the total so far only stands in for a count that could not be read. */
+    void markAssumed() {
+        assumed = total;
+    }
+
+    boolean isAssuming() {
+        return assumed != NOTHING;
+    }
+
+    boolean isMonthAssumed() {
+        return assumed > 0 && Math.min(start, serversStart) == 0;
+    }
+
+    /** Puts the count that could not be read in the place of what was assumed, if anything was. Then {@link #moveTo} the present. */
+    void takeBack(Usage found) {
+        if (!isAssuming()) {
+            return;
+        }
+        long shift = found.total - assumed;
+        SequencedMap<Integer, Span> since = new LinkedHashMap<>(earlier);
+        since.remove(0); // Where every new count begins.
+        earlier.clear();
+        earlier.putAll(found.earlier);
+        if (found.month != month) {
+            remember(found.month, new Span(found.start, found.total));
+        }
+        since.forEach((seen, span) -> remember(
+                seen,
+                new Span(
+                        span.start == 0 ? found.startOf(seen) : span.start + shift,
+                        Math.max(span.end, assumed) + shift)));
+        start = start == 0 ? found.startOf(month) : start + shift;
+        total += shift;
+        assumed = NOTHING;
+    }
+
+    private long startOf(int other) {
+        Span known = other == month ? new Span(start, total) : earlier.get(other);
+        return known != null ? known.start : isAfterJumpBack(other) ? start : startOfNew(other);
     }
 
     void add(long bytes) {

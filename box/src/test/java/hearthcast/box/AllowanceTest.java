@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.common.io.SmallFile;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,8 @@ import java.time.InstantSource;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,7 @@ class AllowanceTest {
     @TempDir
     Path folder;
 
+    private final Map<Path, byte[]> failing = new HashMap<>();
     private boolean hasLent;
     private Instant told;
 
@@ -290,6 +294,81 @@ class AllowanceTest {
     @ValueSource(strings = {"", "22:00", "25:00-07:00", "10pm-7am", "1:00-2:00-3:00"})
     void badHoursAreNamed(String text) {
         assertThatThrownBy(() -> Hours.parse(text)).isInstanceOf(BadInput.class).hasMessageContaining("'" + text + "'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 11})
+    void aCountThatCouldNotBeReadIsTakenBackAtALaterStart(int failedStarts) throws IOException {
+        assertThat(run("2026-12", 900)).isEqualTo(900);
+        assertThat(run("2027-01", 300)).isEqualTo(300);
+        for (int start = 0; start < failedStarts; start++) {
+            failReads();
+            assertThat(run("2027-01", 1)).isZero();
+        }
+        healReads();
+
+        assertThat(run("2027-01", 200)).isEqualTo(200);
+        assertThat(run("2027-01", 2_000)).isEqualTo(500);
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+        assertThat(SmallFile.keptAside(file())).isEmpty();
+    }
+
+    @Test
+    void aRunningBoxSaysThatItCannotReadItsCountAndLendsOnceItCan() throws IOException {
+        assertThat(run("2027-01", 300)).isEqualTo(300);
+        failReads();
+        Allowance running = at(METERED, "2027-01-20T12:00:00Z");
+        assertThat(running.trouble()).contains("cannot read");
+
+        healReads();
+        running.checkpoint();
+        assertThat(running.pause()).isNull();
+        assertThat(take(running, 2_000)).isEqualTo(700);
+    }
+
+    @Test
+    void whatWasSentWhileTheCountWasUnreadableStillCounts() throws IOException {
+        assertThat(run("2027-01", 300)).isEqualTo(300);
+        failReads();
+        Allowance unlimited = at(NIGHTS, "2027-01-20T23:00:00Z");
+        assertThat(take(unlimited, 100)).isEqualTo(100);
+        unlimited.close();
+        healReads();
+        assertThat(run("2027-01", 2_000)).isEqualTo(600);
+
+        failReads();
+        assertThat(run("2027-01", 1)).isZero();
+        assertThat(run("2027-02", 400)).isEqualTo(400);
+        healReads();
+        assertThat(run("2027-02", 2_000)).isEqualTo(600);
+    }
+
+    @Test
+    void anOldCountDoesNotStandInForALaterOneThatIsLost() throws IOException {
+        assertThat(run("2027-01", 300)).isEqualTo(300);
+        failReads();
+        assertThat(run("2027-01", 1)).isZero();
+        assertThat(run("2027-02", 2_000)).isEqualTo(1_000);
+        Files.writeString(file(), "damaged");
+        healReads();
+
+        assertThat(run("2027-02", 1)).isZero();
+        assertThat(run("2027-02", 1)).isZero();
+    }
+
+    /** The file then fails under any name, like one on a bad sector. */
+    private void failReads() throws IOException {
+        Path sector = Files.createDirectory(folder.resolve("sector" + failing.size()));
+        failing.put(sector, Files.readAllBytes(file()));
+        Files.delete(file());
+        Files.createSymbolicLink(file(), sector);
+    }
+
+    private void healReads() throws IOException {
+        for (Map.Entry<Path, byte[]> sector : failing.entrySet()) {
+            Files.delete(sector.getKey());
+            Files.write(sector.getKey(), sector.getValue());
+        }
     }
 
     private static long take(Allowance allowance, long bytes) {

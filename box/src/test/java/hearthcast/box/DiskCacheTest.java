@@ -345,6 +345,22 @@ class DiskCacheTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"shelves", "runs"})
+    void aListThatCannotBeReadCostsNoSegment(String list) throws IOException {
+        try (DiskCache cache = open(ROOMY)) {
+            fill(cache, 3);
+            copy(cache, 0);
+        }
+        long before = files();
+        Files.delete(folder.resolve(list));
+        Files.createDirectory(folder.resolve(list));
+
+        open(ROOMY).close();
+        open(ROOMY).close();
+        assertThat(files()).isEqualTo(before);
+    }
+
     private boolean isListed(Manifest claim) {
         Title title = catalog.title(SegmentKey.title(claim.segment()));
         return title == null || title.nonce().equals(claim.nonce());

@@ -128,7 +128,7 @@ final class KeyRenewal implements AutoCloseable {
         try {
             Enrolment.store(join, dataDir, current);
             return true;
-        } catch (IOException e) {
+        } catch (IOException | BadInput e) {
             LOG.atLevel(level).log("cannot store this home's new key yet: {}", e.toString());
             return false;
         }

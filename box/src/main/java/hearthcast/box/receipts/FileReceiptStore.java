@@ -1,8 +1,8 @@
 package hearthcast.box.receipts;
 
-import hearthcast.box.files.SmallFile;
 import hearthcast.box.receipts.ReceiptJournal.Change;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.SmallFile;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;

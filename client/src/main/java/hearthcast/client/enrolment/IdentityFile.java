@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
+import hearthcast.common.io.SmallFile;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -62,7 +63,18 @@ final class IdentityFile {
 
     /** Repairs either copy from the other. */
     Stored read() {
-        Stored stored = readEither();
+        Stored stored;
+        try {
+            stored = readEither();
+        } catch (IOException e) {
+            throw new BadInput(
+                    e.getMessage() + "; check the disk, and start again. If it is lost for good, move " + main
+                            + " away to enrol as a new box",
+                    e);
+        }
+        if (stored == null) {
+            throw new BadInput(main + " is damaged; delete it to enrol again as a new box");
+        }
         try {
             if (stored.isChecked) {
                 write(stored.credentials, stored.marks);
@@ -78,7 +90,7 @@ final class IdentityFile {
 
     /** A new key leaves the marks as they are, or it would turn a copy into an original. */
     void write(Credentials credentials) throws IOException {
-        Stored old = exists() ? Optional.ofNullable(readIfWhole(main)).orElseGet(() -> readIfWhole(spare)) : null;
+        Stored old = exists() ? readEither() : null;
         write(credentials, old == null ? null : old.marks);
     }
 
@@ -117,7 +129,7 @@ final class IdentityFile {
     private @Nullable Stored readIfWhole(Path file) {
         try {
             return read(file);
-        } catch (IOException | JacksonException | BadInput _) {
+        } catch (IOException | BadInput _) {
             return null;
         }
     }
@@ -136,7 +148,16 @@ final class IdentityFile {
 
     /** Call before enrolling anew. The spare is then the last copy of the key that the old id's receipts need. */
     void keepAsFormer() throws IOException {
-        Credentials old = Files.exists(spare) ? readIfOurs(spare) : null;
+        Credentials old;
+        try {
+            old = readIfOurs(spare);
+        } catch (IOException e) {
+            LOG.warn(
+                    "cannot read the former identity, which is kept as {}: {}",
+                    SmallFile.setAside(spare),
+                    e.toString());
+            return;
+        }
         if (old != null) {
             DurableFiles.rename(spare, spare.resolveSibling(FORMER + old.id()));
         }
@@ -144,52 +165,85 @@ final class IdentityFile {
 
     /** The former ids that are still needed. The others' files go. */
     List<Credentials> former(LongPredicate isNeeded) throws IOException {
-        List<Credentials> needed = new ArrayList<>();
+        List<Path> kept = new ArrayList<>(SmallFile.keptAside(spare));
         try (DirectoryStream<Path> files = Files.newDirectoryStream(dataDir, FORMER + "*")) {
-            for (Path file : files) {
+            files.forEach(kept::add);
+        }
+        List<Credentials> needed = new ArrayList<>();
+        for (Path file : kept) {
+            try {
                 Credentials old = readIfOurs(file);
                 if (old != null && isNeeded.test(old.id())) {
                     needed.add(old);
                 } else if (old != null) {
                     Files.delete(file);
                 }
+            } catch (IOException e) {
+                LOG.warn("leaving the former identity in {} for the next start: {}", file, e.toString());
             }
         }
         return needed;
     }
 
-    private @Nullable Credentials readIfOurs(Path file) {
+    private @Nullable Credentials readIfOurs(Path file) throws IOException {
+        Optional<byte[]> content = SmallFile.readWhole(file);
         try {
-            return read(file).credentials();
-        } catch (IOException | JacksonException | BadInput e) {
-            LOG.warn("cannot use the former identity in {}: {}", file, e.getMessage());
+            return content.map(bytes -> parse(file, bytes))
+                    .map(Stored::credentials)
+                    .orElse(null);
+        } catch (BadInput e) {
+            LOG.warn("cannot use the former identity: {}", e.getMessage());
             return null;
         }
     }
 
-    private Stored readEither() {
-        try {
-            return read(main);
-        } catch (IOException | JacksonException damage) {
+    /**
+     * Null only if both copies are known to be damaged or missing.
+     *
+     * @throws IOException if neither is whole, but one may be
+     */
+    private @Nullable Stored readEither() throws IOException {
+        IOException unreadable = null;
+        for (Path file : List.of(main, spare)) {
             try {
-                Stored stored = read(spare);
-                LOG.warn("{} is damaged; restoring it from {}", main, spare);
-                return stored;
-            } catch (IOException | JacksonException _) {
-                throw new BadInput(main + " is damaged; delete it to enrol again as a new box", damage);
+                Stored stored = read(file);
+                if (stored != null) {
+                    if (file.equals(spare)) {
+                        LOG.warn("{} is damaged; restoring it from {}", main, spare);
+                    }
+                    return stored;
+                }
+            } catch (IOException e) {
+                unreadable = new IOException("cannot read " + file + " (" + e.getMessage() + ")", e);
             }
+        }
+        if (unreadable != null) {
+            throw unreadable;
+        }
+        return null;
+    }
+
+    /** Null if it is damaged or missing. */
+    private @Nullable Stored read(Path file) throws IOException {
+        return SmallFile.readWhole(file).map(bytes -> parse(file, bytes)).orElse(null);
+    }
+
+    private @Nullable Stored parse(Path file, byte[] content) {
+        try {
+            return check(file, Json.MAPPER.readTree(content));
+        } catch (JacksonException damage) {
+            return null;
         }
     }
 
-    private Stored read(Path file) throws IOException {
-        JsonNode json = Json.MAPPER.readTree(file);
+    private @Nullable Stored check(Path file, JsonNode json) {
         Identity identity = Json.MAPPER.treeToValue(json, Identity.class);
         boolean isChecked = json.has(CHECKSUM);
         FolderMarks marks = json.has(MARKS) ? Json.MAPPER.treeToValue(json.get(MARKS), FolderMarks.class) : null;
         if (identity == null
                 || (isChecked && !json.get(CHECKSUM).asString().equals(checksum(identity)))
                 || !json.path(MARKS_CHECKSUM).asString("").equals(marks == null ? "" : checksum(marks))) {
-            throw new IOException("its checksum does not match");
+            return null;
         }
         if (identity.format != FORMAT) {
             throw new BadInput(file + " has format " + identity.format + ", which this program cannot read");

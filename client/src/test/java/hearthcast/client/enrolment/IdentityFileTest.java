@@ -138,4 +138,33 @@ class IdentityFileTest {
         enrolling.keepAsFormer();
         assertThat(enrolling.former(_ -> true)).containsExactly(ME);
     }
+
+    @Test
+    void anIdentityThatCannotBeReadIsNeitherCalledDamagedNorReplaced() throws IOException {
+        Path main = Files.createSymbolicLink(folder.resolve("identity.json"), folder);
+        Files.writeString(folder.resolve("identity.spare"), "damaged");
+        IdentityFile file = new IdentityFile(folder, CLUSTER);
+
+        assertThatThrownBy(file::read).hasMessageContaining("cannot read").hasMessageNotContaining("delete");
+        assertThatThrownBy(() -> file.write(ME)).isInstanceOf(IOException.class);
+        assertThat(main).isSymbolicLink();
+    }
+
+    @Test
+    void aSpareThatCannotBeReadOutlastsANewEnrolment() throws IOException {
+        IdentityFile file = new IdentityFile(folder, CLUSTER);
+        file.write(ME);
+        Path content = Files.move(folder.resolve("identity.spare"), folder.resolve("content"));
+        Path sector = Files.createDirectory(folder.resolve("sector"));
+        Files.createSymbolicLink(folder.resolve("identity.spare"), sector);
+        Files.delete(folder.resolve("identity.json"));
+
+        file.keepAsFormer();
+        file.write(new Credentials(ME.id() + 1, 1, ME.key()));
+        assertThat(file.former(_ -> false)).isEmpty();
+
+        Files.delete(sector);
+        Files.move(content, sector);
+        assertThat(file.former(_ -> true)).containsExactly(ME);
+    }
 }

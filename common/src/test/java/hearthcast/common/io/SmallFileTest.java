@@ -1,4 +1,4 @@
-package hearthcast.box.files;
+package hearthcast.common.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,7 +34,7 @@ class SmallFileTest {
     void aFileOfAnotherUserIsRefusedAndLeftAsItIs() throws IOException {
         Path file = Files.writeString(folder.resolve("receipts"), "whole");
 
-        assertThatThrownBy(() -> SmallFile.replace(file, new AccessDeniedException(file.toString())))
+        assertThatThrownBy(() -> SmallFile.refuseIfDenied(file, new AccessDeniedException(file.toString())))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining(file.toString());
         assertThat(file).hasContent("whole");
