@@ -71,12 +71,15 @@ final class Applier extends BaseStateMachine {
         TermIndex position = TermIndex.valueOf(transaction.getLogEntry());
         StateMachineLogEntryProto entry = transaction.getStateMachineLogEntry();
         ByteString command = entry.getLogData();
+        boolean mayAnswer = session.vouchForCommitted(position.getIndex());
         try {
             byte[] result = command.isEmpty()
                     ? NO_RESULT
                     : machine.apply(command.asReadOnlyByteBuffer().slice());
             updateLastAppliedTermIndex(position);
-            requests.onApplied(entry, result);
+            if (mayAnswer) {
+                requests.onApplied(entry, result);
+            }
             snapshotter.onApplied(position, command.size());
         } catch (RuntimeException | Error e) {
             broken = true;
@@ -110,7 +113,12 @@ final class Applier extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> truncate(long index) {
         truncatedIndex = index;
-        return CompletableFuture.completedFuture(null);
+        try {
+            session.beforeTruncating(index);
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override

@@ -41,6 +41,10 @@ final class DataDir {
         return root.resolve("snapshot");
     }
 
+    Path mark() {
+        return root.resolve("acknowledged");
+    }
+
     Path ratisRoot() {
         return root.resolve("log");
     }

@@ -9,12 +9,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -34,17 +34,15 @@ import org.jspecify.annotations.Nullable;
 final class LogRepair {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final long OPEN = Long.MAX_VALUE;
-    private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
-    private static final byte INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
-    private static final int SECTOR_BYTES = 512;
-    private static final int MAX_LENGTH_BYTES = 4;
 
     private final Path dir;
+    private final LogMark mark;
     private final TermIndex snapshot;
     private final List<Run> kept = new ArrayList<>();
     private final List<Segment> covered = new ArrayList<>();
     private final List<Segment> dropped = new ArrayList<>();
     private boolean damaged;
+    private boolean hasLeftovers;
 
     private record Segment(Path file, long first, long last) {}
 
@@ -52,21 +50,25 @@ final class LogRepair {
     private record Run(Segment segment, TermIndex last, int bytes, boolean contradictsSnapshot) {}
 
     /** Reads the log and plans the repair. With no snapshot to carry on from, pass {@link Standing#NOTHING}. */
-    LogRepair(Path dir, TermIndex snapshot) throws IOException {
-        this.dir = dir;
+    LogRepair(DataDir data, TermIndex snapshot) throws IOException {
+        this.dir = data.segments();
+        this.mark = new LogMark(data.mark());
         this.snapshot = snapshot;
         List<Segment> segments = list(dir);
         while (segments.size() > 1 && segments.get(1).first <= snapshot.getIndex()) {
             covered.add(segments.removeFirst());
         }
         keepUnbrokenRun(segments);
+        damaged |= mark.index() == LogMark.MISSING
+                ? hasLeftovers
+                : mark.index() > Math.max(last().getIndex(), snapshot.getIndex());
         if (kept.stream().anyMatch(Run::contradictsSnapshot) || last().getIndex() <= snapshot.getIndex()) {
             kept.clear();
         }
         dropped.addAll(segments.subList(kept.size(), segments.size()));
     }
 
-    /** Whether something is missing that a crash alone would not have torn off. */
+    /** Whether an entry is missing that may have been acknowledged; see {@link LogMark}. Note that before {@link #apply}. */
     boolean isDamaged() {
         return damaged;
     }
@@ -99,6 +101,7 @@ final class LogRepair {
 
     /** Carries out the plan, in an order that leaves a prefix of the log at every step, and flushes what remains. */
     void apply() throws IOException {
+        mark.lowerTo(last().getIndex());
         for (Segment segment : dropped.reversed()) {
             Files.delete(segment.file);
         }
@@ -112,6 +115,9 @@ final class LogRepair {
             Files.move(run.segment.file, dir.resolve("log_" + run.segment.first + "-" + run.last.getIndex()));
         }
         DurableFiles.sync(dir);
+        if (mark.index() == LogMark.MISSING) {
+            mark.raiseTo(last().getIndex());
+        }
     }
 
     /**
@@ -149,12 +155,8 @@ final class LogRepair {
     private @Nullable Run scan(Segment segment) throws IOException {
         byte[] bytes = Files.readAllBytes(segment.file);
         int position = SegmentedRaftLogFormat.getHeaderLength();
-        int written = bytes.length;
-        while (written > 0 && bytes[written - 1] == 0) {
-            written--;
-        }
         if (bytes.length < position || SegmentedRaftLogFormat.matchHeader(bytes, 0, position) != position) {
-            damaged |= written > position && !hasHole(bytes, 0, position, written);
+            hasLeftovers |= !isPadding(bytes, position);
             return null;
         }
         Run run = null;
@@ -164,7 +166,7 @@ final class LogRepair {
             int start = rest.position();
             LogEntryProto read = readEntry(bytes, rest);
             if (read == null || read.getIndex() != index) {
-                damaged |= !isTorn(bytes, start, written, index);
+                hasLeftovers |= !isPadding(bytes, start);
                 break;
             }
             TermIndex entry = TermIndex.valueOf(read);
@@ -174,76 +176,8 @@ final class LogRepair {
         return run;
     }
 
-    /**
-     * A crash leaves an entry cut short, or with sectors that the disk had yet to take and that still hold padding.
-     * Anything else has gone bad since it was written.
-     */
-    private static boolean isTorn(byte[] bytes, int start, int written, long index) throws IOException {
-        long end = claimedEnd(bytes, start);
-        return hasHole(bytes, start, end, written)
-                || (isCutShort(bytes, start, end, written) && !holdsEntryAfter(bytes, start, written, index));
-    }
-
-    /** A checksum may end in zeros, so if any of it is there, that much must be right. */
-    private static boolean isCutShort(byte[] bytes, int start, long end, int written) {
-        if (end <= written || end - Integer.BYTES >= written) {
-            return end > written;
-        }
-        int checksumAt = (int) end - Integer.BYTES;
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, start, checksumAt - start);
-        byte[] right = ByteBuffer.allocate(Integer.BYTES)
-                .putInt((int) checksum.getValue())
-                .array();
-        return Arrays.equals(bytes, checksumAt, written, right, 0, written - checksumAt);
-    }
-
-    private static long claimedEnd(byte[] bytes, int start) throws IOException {
-        CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
-        try {
-            return Integer.toUnsignedLong(in.readRawVarint32()) + start + in.getTotalBytesRead() + Integer.BYTES;
-        } catch (InvalidProtocolBufferException e) {
-            return Long.MAX_VALUE;
-        }
-    }
-
-    /** Whether part of this range is zeros to the end of its sector, with more written after it. */
-    private static boolean hasHole(byte[] bytes, int start, long end, int written) {
-        int from = start;
-        while (from < Math.min(end, written)) {
-            int to = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
-            if (to < written && Arrays.equals(bytes, from, to, new byte[to - from], 0, to - from)) {
-                return true;
-            }
-            from = to;
-        }
-        return false;
-    }
-
-    /** A damaged length makes an entry look torn, and hides where the next begins. Each body opens with its position. */
-    private static boolean holdsEntryAfter(byte[] bytes, int start, int written, long index) throws IOException {
-        for (int body = start + 1; body < written; body++) {
-            if (bytes[body] != TERM_TAG || !hasIndexWithin(bytes, body, index + 1, index + written - start)) {
-                continue;
-            }
-            for (int from = Math.max(start, body - MAX_LENGTH_BYTES); from < body; from++) {
-                if (readEntry(bytes, ByteBuffer.wrap(bytes).position(from)) != null) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    private static boolean hasIndexWithin(byte[] bytes, int body, long least, long most) throws IOException {
-        CodedInputStream in = CodedInputStream.newInstance(bytes, body + 1, bytes.length - body - 1);
-        try {
-            in.readUInt64();
-            long index = in.readRawByte() == INDEX_TAG ? in.readUInt64() : -1;
-            return index >= least && index <= most;
-        } catch (InvalidProtocolBufferException e) {
-            return false;
-        }
+    private static boolean isPadding(byte[] bytes, int from) {
+        return IntStream.range(from, bytes.length).allMatch(at -> bytes[at] == 0);
     }
 
     /** Steps {@code rest}, a view of {@code bytes}, over one entry. Returns null if there is no sound one. */

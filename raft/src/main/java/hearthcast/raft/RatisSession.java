@@ -50,6 +50,7 @@ final class RatisSession {
     private static final Duration CLOSING = Duration.ofSeconds(30);
 
     private final DataDir dir;
+    private final LogMark mark;
     private final int lineage;
     private final Requests requests = new Requests();
     private final Snapshotter snapshotter;
@@ -97,6 +98,7 @@ final class RatisSession {
         lineage = snapshot.lineage();
         dir = new DataDir(config.dir(), config.group(), config.index());
         snapshotter = new Snapshotter(config, machine, file, snapshot, snapshotsWritten);
+        mark = new LogMark(dir.mark());
         applier = new Applier(machine, requests, snapshotter, dir.segments(), this);
         List<RaftPeer> members = IntStream.range(0, ReplicaConfig.MEMBERS)
                 .mapToObj(index ->
@@ -320,8 +322,31 @@ final class RatisSession {
                     || reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
                 throw new IOException("entry " + reply.getMatchIndex() + " is not on disk");
             }
+            if (!vouchFor(reply.getMatchIndex())) {
+                throw new IOException("entry " + reply.getMatchIndex() + " cannot be marked");
+            }
             return reply;
         });
+    }
+
+    /** Call before acknowledging an entry that has been flushed. False if the disk fails, which ends the session. */
+    boolean vouchFor(long index) {
+        try {
+            mark.raiseTo(index);
+            return true;
+        } catch (IOException e) {
+            onDiskFault(e);
+            return false;
+        }
+    }
+
+    /** The same for one that is committed. One sync covers all that is. */
+    boolean vouchForCommitted(long index) {
+        return index <= mark.index() || vouchFor(Math.max(index, commitIndex()));
+    }
+
+    void beforeTruncating(long firstDropped) throws IOException {
+        mark.lowerTo(firstDropped - 1);
     }
 
     void onBehind(int leader, long snapshotIndex) {

@@ -51,7 +51,7 @@ public final class StoppedReplica {
             found = snapshot.head();
         }
         Head head = found.orElse(Head.NONE);
-        log = new LogRepair(dir.segments(), head.last());
+        log = new LogRepair(dir, head.last());
         List<LogHistory.Entry> entries = new ArrayList<>();
         if (found.isPresent()) {
             entries.add(new LogHistory.Entry(head.last().getTerm(), 0));

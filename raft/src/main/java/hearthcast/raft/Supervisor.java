@@ -219,7 +219,7 @@ final class Supervisor {
         founding = provenance.readFounding();
         Optional<Head> found = snapshots.inspect();
         snapshot = found.orElse(Head.NONE);
-        LogRepair log = new LogRepair(dir.segments(), snapshot.last());
+        LogRepair log = new LogRepair(dir, snapshot.last());
         boolean isLogGone = provenance.hasLostLog(dir, snapshot);
         if ((found.isEmpty() || isLogGone || log.isDamaged()) && !dir.isLost()) {
             LOG.warn("{}: {} is empty or damaged; refilling it from the other replicas", config.name(), dir.root());

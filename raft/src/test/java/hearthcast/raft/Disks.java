@@ -52,13 +52,26 @@ final class Disks {
 
     /** Overwrites a few bytes, that share of the way through what the file holds before any padding. */
     static void scribble(Path file, double share) throws IOException {
+        overwrite(file, (long) (used(file) * share), new byte[] {-1, -2, -3, -4, -5});
+    }
+
+    /** The last that holds more than padding. */
+    static void zeroLastSector(Path file) throws IOException {
+        overwrite(file, (used(file) - 1) / 512 * 512L, new byte[512]);
+    }
+
+    private static int used(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         int used = bytes.length;
         while (used > 0 && bytes[used - 1] == 0) {
             used--;
         }
+        return used;
+    }
+
+    private static void overwrite(Path file, long at, byte[] bytes) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3, -4, -5}), (long) (used * share));
+            channel.write(ByteBuffer.wrap(bytes), at);
         }
     }
 

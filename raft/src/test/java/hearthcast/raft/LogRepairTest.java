@@ -20,17 +20,20 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/** On files from Ratis's own writer: entries 1 to 10 and 11 to 20 in closed segments, 21 to 30 in the open one. */
+/** On files from Ratis's own writer: entries 1 to 10 and 11 to 20 in closed segments, 21 to 30 in the open one. All are acknowledged. */
 class LogRepairTest {
     private static final TermIndex GENESIS = TermIndex.valueOf(1, 0);
     private static final int HEADER_BYTES = 8;
     private static final int ENTRY_BYTES = 1 + entry(1).getSerializedSize() + Integer.BYTES;
 
+    private DataDir data;
     private Path dir;
 
     @BeforeTry
     void writeLog() throws IOException {
-        dir = Files.createTempDirectory("log-repair");
+        data = new DataDir(Files.createTempDirectory("log-repair"), Group.NAME, 0);
+        dir = Files.createDirectories(data.segments());
+        new LogMark(data.mark()).raiseTo(30);
         write("log_1-10", 1);
         write("log_11-20", 11);
         write("log_inprogress_21", 21);
@@ -38,13 +41,14 @@ class LogRepairTest {
 
     @AfterTry
     void deleteLog() throws IOException {
-        Disks.wipe(dir);
+        Disks.wipe(data.root());
     }
 
     @Property(tries = 40, seed = "1")
     void tornTailKeepsExactlyTheWholeEntries(@ForAll @IntRange(max = 508) int kept, @ForAll boolean zeroFilled)
             throws IOException {
         Path open = dir.resolve("log_inprogress_21");
+        new LogMark(data.mark()).lowerTo(20);
         byte[] head = Arrays.copyOf(Files.readAllBytes(open), kept);
         Files.write(open, zeroFilled ? Arrays.copyOf(head, 4_096) : head);
 
@@ -71,7 +75,7 @@ class LogRepairTest {
             bytes[bit / 8] ^= (byte) (1 << (bit % 8));
             Files.write(open, bytes);
 
-            assertThat(new LogRepair(dir, GENESIS).isDamaged())
+            assertThat(new LogRepair(data, GENESIS).isDamaged())
                     .as("bit %d", bit)
                     .isTrue();
         }
@@ -101,6 +105,7 @@ class LogRepairTest {
     @Example
     void unflushedWriteOfWhichOnlyALaterSectorWasKeptIsTorn() throws IOException {
         Path open = dir.resolve("log_inprogress_21");
+        new LogMark(data.mark()).lowerTo(28);
         int flushed = HEADER_BYTES + 8 * ENTRY_BYTES;
         byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);
         System.arraycopy(bytes, flushed, bytes, 512, 2 * ENTRY_BYTES);
@@ -108,6 +113,48 @@ class LogRepairTest {
         Files.write(open, bytes);
 
         expect(GENESIS, 28, false);
+    }
+
+    @Property(tries = 40, seed = "3")
+    void zerosInAnAcknowledgedEntryAreALoss(@ForAll @IntRange(max = 9) int sound, @ForAll boolean toTheEnd)
+            throws IOException {
+        Path open = dir.resolve("log_inprogress_21");
+        byte[] bytes = Files.readAllBytes(open);
+        int from = HEADER_BYTES + sound * ENTRY_BYTES;
+        Arrays.fill(bytes, from, toTheEnd ? bytes.length : from + ENTRY_BYTES, (byte) 0);
+        Files.write(open, bytes);
+
+        expect(GENESIS, 20 + sound, true);
+    }
+
+    @Example
+    void openSegmentThatIsGoneIsALoss() throws IOException {
+        Files.delete(dir.resolve("log_inprogress_21"));
+
+        expect(GENESIS, 20, true);
+    }
+
+    @Example
+    void zeroedMarkIsALoss() throws IOException {
+        Files.write(data.mark(), new byte[(int) Files.size(data.mark())]);
+
+        expect(GENESIS, 30, true);
+    }
+
+    @Example
+    void logOfAnEarlierReleaseIsSoundIfItEndsCleanlyAndThenGetsAMark() throws IOException {
+        Files.delete(data.mark());
+        expect(GENESIS, 30, false);
+
+        assertThat(new LogMark(data.mark()).index()).isEqualTo(30);
+    }
+
+    @Example
+    void logOfAnEarlierReleaseThatEndsInABadEntryIsALoss() throws IOException {
+        Files.delete(data.mark());
+        Disks.scribble(dir.resolve("log_inprogress_21"), 0.95);
+
+        expect(GENESIS, 29, true);
     }
 
     @Example
@@ -125,24 +172,25 @@ class LogRepairTest {
     void missingSegmentIsALossUnlessTheSnapshotCoversIt() throws IOException {
         Files.delete(dir.resolve("log_11-20"));
 
-        assertThat(new LogRepair(dir, GENESIS).isDamaged()).isTrue();
+        assertThat(new LogRepair(data, GENESIS).isDamaged()).isTrue();
         expect(TermIndex.valueOf(2, 25), 30, false);
     }
 
     @Example
     void logThatContradictsTheSnapshotIsDropped() throws IOException {
-        new LogRepair(dir, TermIndex.valueOf(3, 20)).apply();
+        new LogRepair(data, TermIndex.valueOf(3, 20)).apply();
 
         assertThat(dir).isEmptyDirectory();
+        assertThat(new LogRepair(data, TermIndex.valueOf(3, 20)).isDamaged()).isFalse();
     }
 
     private void expect(TermIndex snapshot, long lastIndex, boolean damaged) throws IOException {
-        LogRepair repair = new LogRepair(dir, snapshot);
+        LogRepair repair = new LogRepair(data, snapshot);
         assertThat(repair.last()).isEqualTo(TermIndex.valueOf(2, lastIndex));
         assertThat(repair.isDamaged()).isEqualTo(damaged);
         repair.apply();
 
-        LogRepair again = new LogRepair(dir, snapshot);
+        LogRepair again = new LogRepair(data, snapshot);
         assertThat(again.last()).isEqualTo(repair.last());
         assertThat(again.isDamaged()).isFalse();
     }

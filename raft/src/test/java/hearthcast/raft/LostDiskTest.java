@@ -149,6 +149,22 @@ class LostDiskTest {
 
     @Test
     @Execution(CONCURRENT)
+    void twoLogsWhoseLastAcknowledgedEntryIsZeroedWaitForTheOperator() throws Exception {
+        group.stop(second);
+        group.commit(1, 2_000);
+        group.stop(leader, first);
+        for (int index : new int[] {leader, first}) {
+            Disks.zeroLastSector(Disks.segments(group.dir(index)).getLast());
+        }
+        group.start(0, 1, 2);
+
+        group.awaitDetail(first, "have both lost data");
+        group.awaitDetail(leader, "have both lost data");
+        assertThat(group.hasLeader()).isFalse();
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void twoOldDisksTakeWhatTheThirdKept() throws Exception {
         for (int index : new int[] {leader, first}) {
             Disks.copy(group.dir(index), root.resolve("copy-" + index));
