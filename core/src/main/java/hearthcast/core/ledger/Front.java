@@ -48,7 +48,7 @@ public final class Front implements Node {
     private final int group;
     private final int replica;
     private final Supplier<Keyring> keys;
-    private final BooleanSupplier hearsControl;
+    private final BooleanSupplier hasEveryKey;
     private final Map<Integer, Long> unknownEpochsSinceUs = new HashMap<>();
     private final CreditLog log;
     private final Counters<FrontCounter> counters = new Counters<>(FrontCounter.class);
@@ -70,9 +70,9 @@ public final class Front implements Node {
         this(env, group, replica, keys, () -> false, log);
     }
 
-    /** While it {@code hearsControl}, a key that does not come is taken for lost. */
-    public Front(Env env, int group, int replica, Supplier<Keyring> keys, BooleanSupplier hearsControl, CreditLog log) {
-        this.hearsControl = hearsControl;
+    /** While it {@code hasEveryKey} that any server could bring, a key that does not come is taken for lost. */
+    public Front(Env env, int group, int replica, Supplier<Keyring> keys, BooleanSupplier hasEveryKey, CreditLog log) {
+        this.hasEveryKey = hasEveryKey;
         this.env = env;
         this.group = group;
         this.replica = replica;
@@ -243,9 +243,9 @@ public final class Front implements Node {
         };
     }
 
-    /** A receipt under a key that even control lacks can never be checked, and would hold up all that its box earns later. */
+    /** A receipt under a key that no server has can never be checked, and would hold up all that its box earns later. */
     private boolean isLost(int epoch) {
-        if (!hearsControl.getAsBoolean()) {
+        if (!hasEveryKey.getAsBoolean()) {
             unknownEpochsSinceUs.clear();
             return false;
         }

@@ -15,6 +15,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.control.ControlBackup;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerServer;
 import java.io.IOException;
@@ -155,6 +156,44 @@ class ReshapeTest {
         run("apply --allow-silent").output();
 
         awaitGroup("all three are healthy", status -> status.problems().isEmpty());
+    }
+
+    @Test
+    void aGroupThatARestoredControlLacksIsFoundedOnlyOnTheOperatorsWord() throws Exception {
+        ControlBackup.save(cluster.control(), temp.resolve("backup"));
+        cluster.restoreControl(temp.resolve("backup"));
+        cluster.control().resume(grown.capBytesPerS());
+        Files.writeString(dir.specFile(), ClusterFile.write(grown));
+        List<FutureTask<LedgerServer>> starting = startSecondGroup();
+        awaitGroup("all three have heard control", status -> status.sum("directory_controls_answering") > 0);
+
+        assertThat(run("apply --allow-silent").output()).contains("ledger restore", "ledger found");
+        for (FutureTask<LedgerServer> replica : starting) {
+            replica.get();
+        }
+        assertThat(grown.ledgerGroup(1)).noneMatch(replica -> Replicas.hasData(dir.dataDir(replica)));
+        awaitGroup("all name the remedy", status -> status.problems().toString().contains("ledger found"));
+        assertThat(run("ledger found --index 3").err()).contains("is running");
+
+        for (FutureTask<LedgerServer> replica : starting) {
+            replica.get().close();
+        }
+        grown.ledgerGroup(1)
+                .forEach(replica ->
+                        run("ledger found --index " + replica.index()).output());
+        assertThat(run("ledger found --index 3").err()).contains("already");
+        assertThat(run("ledger found --index 0").err()).contains("restore");
+        startSecondGroup();
+        awaitGroup("all three are healthy", status -> status.problems().isEmpty());
+    }
+
+    private List<FutureTask<LedgerServer>> startSecondGroup() {
+        List<FutureTask<LedgerServer>> starts = grown.ledgerGroup(1).stream()
+                .map(replica -> new FutureTask<>(() -> running.add(LedgerServer.start(
+                        ClusterDir.open(dir.path()), replica.index(), dir.dataDir(replica), List.of()))))
+                .toList();
+        starts.forEach(Thread::startVirtualThread);
+        return starts;
     }
 
     @Test

@@ -7,6 +7,7 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Shell;
@@ -75,6 +76,17 @@ public final class Replicas {
     /** Whether the folder has been founded, or filled from other replicas. */
     public static boolean hasData(Path dataDir) {
         return Files.exists(dir(dataDir).resolve("snapshot"));
+    }
+
+    /** False once control has been restored or recovered: a ledger group that it lacks may then have run, and hold credit. */
+    public static boolean knowsEveryGroup(ServerSettings control) {
+        return control.gaps().isEmpty();
+    }
+
+    /** What an operator can do for a ledger group of which no replica has data. */
+    public static String howToStart(Server ledger) {
+        return "stop all three, and run `hearthcast ledger restore FILE --index %1$d` if the group has ever run, or else `hearthcast ledger found --index %1$d`"
+                .formatted(ledger.index());
     }
 
     /**

@@ -20,7 +20,8 @@ import picocli.CommandLine.Command;
             LedgerTasks.Reconcile.class,
             LedgerTasks.ListPeriods.class,
             LedgerTasks.TakeBackup.class,
-            RestoreCommand.OfLedger.class
+            RestoreCommand.OfLedger.class,
+            FoundCommand.class
         })
 public final class LedgerCommand extends ReplicaCommand {
     LedgerCommand() {

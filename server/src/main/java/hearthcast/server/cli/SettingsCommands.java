@@ -130,9 +130,11 @@ public final class SettingsCommands {
             }
             earlierLedgers = was.ledgers().size();
             // First, since a group that control lists may have run, and can then no longer be founded.
-            for (Server ledger : spec.ledgers()) {
-                if (ledger.index() >= earlierLedgers
-                        && Replicas.createAdded(cluster, ledger, cluster.dataDir(ledger))) {
+            for (Server ledger : spec.ledgers().stream().skip(earlierLedgers).toList()) {
+                if (!Replicas.knowsEveryGroup(listing.settings())) {
+                    say("Control has been restored, and cannot tell whether " + ledger.name()
+                            + " is new. If no replica of its group has data, " + Replicas.howToStart(ledger) + ".");
+                } else if (Replicas.createAdded(cluster, ledger, cluster.dataDir(ledger))) {
                     say("Made " + cluster.dataDir(ledger) + ": start " + ledger.name()
                             + " from it, unless it is running.");
                 }

@@ -47,6 +47,8 @@ public final class ControlServer implements AutoCloseable {
     static final String CAP = "cap";
 
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
+    public static final String ALL_HEARD = "/control/all-heard";
+
     private static final String AWAITS_SERVERS =
             "restored or recovered, and waiting for the other servers to say what it has lost";
     private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
@@ -155,6 +157,7 @@ public final class ControlServer implements AutoCloseable {
                 .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null))
                 .serve(admin);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
+        admin.route("GET", ALL_HEARD, Access.SERVER, 0, _ -> allHeard());
         admin.route("GET", DOUBTED, Access.ADMIN, 0, this::doubted);
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
         admin.route("POST", RESUME, Access.ADMIN, 0, this::resume);
@@ -243,6 +246,12 @@ public final class ControlServer implements AutoCloseable {
                 .max()
                 .orElse(0);
         return AdminReply.json(log.read(() -> state.losses().mayHavePurged(title, since)));
+    }
+
+    /** The directory's version if it has all that any server knew, or 0 while one has not been heard since a loss. */
+    private AdminReply allHeard() throws IOException, InterruptedException {
+        boolean awaitsNone = log.read(() -> state.losses().unheard().isEmpty());
+        return AdminReply.json(awaitsNone ? view().version() : 0);
     }
 
     private AdminReply backup() throws IOException, InterruptedException {

@@ -23,6 +23,7 @@ import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
+import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -151,7 +152,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         awaitFirst(ready, "a directory that lists " + me.name() + " (a new server needs `hearthcast apply`)");
     }
 
-    /** Waits for a directory with this group. True if control lacked it since this server started, so that it is new. */
+    /** Waits for a directory with this group. True if it is new: control lacked it since this server started, and cannot have forgotten it. */
     public boolean awaitLedgerGroup(int group) throws InterruptedIOException {
         CountDownLatch listed = new CountDownLatch(1);
         onChange(() -> {
@@ -160,7 +161,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             }
         });
         awaitFirst(listed, "a directory that lists ledger group " + group + " (a new one needs `hearthcast apply`)");
-        return fewestGroupsAtControl.get() <= group;
+        return fewestGroupsAtControl.get() <= group
+                && Replicas.knowsEveryGroup(listing().settings());
     }
 
     /**

@@ -1,5 +1,6 @@
 package hearthcast.server.ledger;
 
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
@@ -22,6 +23,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -34,6 +38,8 @@ public final class LedgerServer implements AutoCloseable {
 
     /** Enough for twice the peak of a 14M-box fleet. */
     private static final int MAX_FRONTS = 8;
+
+    private static final long DUTY_EVERY_MS = 500;
 
     private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -80,20 +86,28 @@ public final class LedgerServer implements AutoCloseable {
                 Replicas.createAdded(cluster, me, dataDir);
             }
         }
+        boolean isFounded = group == 0 || Replicas.hasData(dataDir);
         SharedAccounts accounts = new SharedAccounts(new Accounts());
         Replica replica =
                 own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
+        admin.health(
+                "founding",
+                () -> isFounded || replica.health().snapshotIndex() >= 0
+                        ? null
+                        : "if no replica of its group has data, " + Replicas.howToStart(me));
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
         new LedgerRoutes(replica, accounts, group, () -> listedGroups.getAsInt()).register(admin);
 
         directory.awaitListed();
         listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
+        KeyCensus census = new KeyCensus(directory, own(AdminClient.server(cluster)));
+        repeat("ledger-keys", census::refresh);
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
-            startFront(number, me, replica, keys, directory::hearsControl, metrics);
+            startFront(number, me, replica, keys, census::hasEveryKey, metrics);
         }
         admin.ready();
     }
@@ -103,7 +117,7 @@ public final class LedgerServer implements AutoCloseable {
             Server me,
             Replica replica,
             Supplier<Keyring> keys,
-            BooleanSupplier hearsControl,
+            BooleanSupplier hasEveryKey,
             LedgerMetrics metrics) {
         Loop loop = own(new Loop("front-" + number));
         DatagramSocket socket =
@@ -111,12 +125,19 @@ public final class LedgerServer implements AutoCloseable {
         LoopEnv env = new LoopEnv(loop, socket);
         ReplicaLog log = new ReplicaLog(replica, loop);
         Front front = new Front(
-                env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, hearsControl, log);
+                env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, hasEveryKey, log);
         metrics.watch(number, front, log);
         loop.run(() -> {
             env.start(front);
             socket.receive(front::onDatagram);
         });
+    }
+
+    private void repeat(String name, Runnable duty) {
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofVirtual().name(name).factory());
+        parts.push(timer::shutdownNow);
+        var _ = timer.scheduleWithFixedDelay(duty, 0, DUTY_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     private <T extends AutoCloseable> T own(T part) {
