@@ -112,7 +112,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private int readAheadUs;
     private int greetings;
 
-    private record Core(Home home, LoopEnv env, HomeLink link) {}
+    private record Core(Home home, LoopEnv env, HomeLink link, int epoch) {}
 
     /** Blocks until the home is enrolled and has a directory. Both come from {@code dataDir} after the first time. */
     public HomeHost(Loop loop, DatagramSocket socket, JoinFile join, @Nullable String region, Path dataDir)
@@ -365,7 +365,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             }
         };
         Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, witness, extras.box());
-        core = new Core(home, env, new HomeLink(env, me, directory, Tuning.DEFAULT, Witness.NONE, home.counters()));
+        core = new Core(
+                home, env, new HomeLink(env, me, directory, Tuning.DEFAULT, Witness.NONE, home.counters()), me.epoch());
         directory.reportAs(me);
         env.start(home);
         home.readAhead(readAheadUs);
@@ -379,10 +380,12 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             return;
         }
         Home.Box box = extras.box();
+        boolean isShutOut = !directory.acceptsEpoch(Objects.requireNonNull(core).epoch);
         long noticeUs = 0;
         if (box != null) {
             advertise(new Offer(0, box.offer().uplinkBytesPerS(), box.offer().cacheBytes()));
-            noticeUs = Tuning.DEFAULT.maxLeaseUs();
+            // Schedulers ignore a retired key, and grant nothing on a box that they do not hear.
+            noticeUs = Math.max(0, Tuning.DEFAULT.maxLeaseUs() - (isShutOut ? schedulers.silenceUs() : 0));
         }
         successor = renewed;
         loop.after(noticeUs, () -> replaceWhenQuiet(Loop.nowUs() + MOST_QUIET_WAIT_US));

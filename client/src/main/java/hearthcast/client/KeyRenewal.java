@@ -1,17 +1,18 @@
 package hearthcast.client;
 
 import hearthcast.BadInput;
+import hearthcast.client.RenewalTurn.Circumstances;
+import hearthcast.client.RenewalTurn.KeyState;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.client.enrolment.Papers;
-import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -20,18 +21,11 @@ import org.slf4j.event.Level;
 
 /**
  * Fetches a home's new key after a rotation. A box lends nothing for a while as it changes over, so each picks its own
- * moment in the period that the operator gave. One that has only just started has nothing to lose, and goes at once.
- * It also fetches a pass for a home that lacks one.
+ * moment in the period that the operator gave. It also fetches a pass for a home that lacks one.
  */
 final class KeyRenewal implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRenewal.class);
     private static final long LOOK_EVERY_MS = 1_000;
-    private static final long MAX_BACKOFF_MS = 600_000;
-
-    /** Nothing waits for a pass, and over this time 14 million homes make 650 calls a second. */
-    private static final long PASSES_OVER_NS = TimeUnit.HOURS.toNanos(6);
-
-    private static final long JUST_STARTED_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final HomeDirectory directory;
     private final JoinFile join;
@@ -59,19 +53,12 @@ final class KeyRenewal implements AutoCloseable {
 
     private void follow(Papers first, Consumer<Credentials> onRenewed) {
         try {
-            long passAtNs = startedNs;
+            RenewalTurn turn = new RenewalTurn(new SplittableRandom());
             for (Papers current = first; ; Thread.sleep(LOOK_EVERY_MS)) {
-                Papers renewed = current;
-                if (directory.keyEpoch() != current.epoch()) {
-                    awaitTurn();
-                    renewed = rekey(current);
-                } else if (!current.hasPassUnder(directory.trust().now())) {
-                    if (System.nanoTime() - passAtNs < 0) {
-                        continue;
-                    }
-                    renewed = askForPass(current);
+                if (!turn.take(circumstances(current), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNs))) {
+                    continue;
                 }
-                passAtNs = System.nanoTime() + ThreadLocalRandom.current().nextLong(PASSES_OVER_NS);
+                Papers renewed = renew(current);
                 if (renewed.epoch() != current.epoch()) {
                     LOG.info("moving to key epoch {}", renewed.epoch());
                     onRenewed.accept(renewed.credentials());
@@ -103,23 +90,28 @@ final class KeyRenewal implements AutoCloseable {
         }
     }
 
-    /** The period is read again and again, since a later rotation may be more urgent. */
-    private void awaitTurn() throws InterruptedException {
-        long noticedNs = System.nanoTime();
-        double share = noticedNs - startedNs < JUST_STARTED_NS
-                ? 0
-                : ThreadLocalRandom.current().nextDouble();
-        while (System.nanoTime() - noticedNs
-                < (long) (share * (double) directory.keyChangeOver().toNanos())) {
-            Thread.sleep(LOOK_EVERY_MS);
-        }
+    private Circumstances circumstances(Papers current) {
+        KeyState key = directory.keyEpoch() == current.epoch()
+                ? KeyState.CURRENT
+                : directory.acceptsEpoch(current.epoch()) ? KeyState.OUTDATED : KeyState.RETIRED;
+        return new Circumstances(
+                key,
+                directory.keyChangeOver(),
+                current.hasPassUnder(directory.trust().now()),
+                directory.isInTouch(),
+                directory.isLatelyRevoked(current.id()));
     }
 
-    private Papers askForPass(Papers current) {
+    /** The same papers if it fails. A pass that seems to be missing may only have been unreadable. */
+    private Papers renew(Papers current) {
         try {
-            return Enrolment.renew(join, directory, current);
+            return Enrolment.renew(
+                    join,
+                    directory,
+                    current.pass().isEmpty() ? Enrolment.papers(dataDir, current.credentials()) : current);
         } catch (IOException | BadInput e) {
-            LOG.debug("cannot fetch this home's pass yet: {}", e.getMessage());
+            String wanted = directory.keyEpoch() == current.epoch() ? "pass" : "key";
+            LOG.warn("cannot renew this home's {} yet: {}", wanted, e.getMessage());
             return current;
         }
     }
@@ -131,18 +123,6 @@ final class KeyRenewal implements AutoCloseable {
         } catch (IOException | BadInput e) {
             LOG.atLevel(level).log("cannot store this home's new key yet: {}", e.toString());
             return false;
-        }
-    }
-
-    private Papers rekey(Papers current) throws InterruptedException {
-        Backoff backoff = new Backoff(2 * LOOK_EVERY_MS, MAX_BACKOFF_MS, 2);
-        while (true) {
-            try {
-                return Enrolment.renew(join, directory, current);
-            } catch (IOException | BadInput e) {
-                LOG.warn("cannot renew this home's key yet: {}", e.getMessage());
-                Thread.sleep(backoff.next(ThreadLocalRandom.current()));
-            }
         }
     }
 }

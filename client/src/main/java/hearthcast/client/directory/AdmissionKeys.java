@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
@@ -84,6 +85,13 @@ public record AdmissionKeys(
     /** What is left of earlier epochs. It falls when one is retired, and again when its key is dropped. */
     private int traces() {
         return 2 * (masters.size() - (masters.containsKey(nextEpoch()) ? 2 : 1)) + retired.size();
+    }
+
+    /** How many epochs in a row before the present one are accepted. */
+    int earlierEpochs() {
+        return (int) IntStream.range(1, masters.size())
+                .takeWhile(back -> masters.containsKey(Math.floorMod(epoch - back, Keyring.EPOCHS)))
+                .count();
     }
 
     /** So many of those that were revoked last. */

@@ -4,6 +4,7 @@ import hearthcast.client.cluster.ServerLayout;
 import hearthcast.client.cluster.Trust;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
+import hearthcast.protocol.auth.Keyring;
 import java.net.URI;
 import java.security.PrivateKey;
 import java.util.HexFormat;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param titles the top hash of the {@link TitleTree}
  * @param editions how many that has
  * @param rankedBelow titles from this id on are newer than any that had viewers yesterday
+ * @param earlierEpochs how many before {@code keyEpoch} are still accepted; all, if an earlier release signed it
  */
 record DirectoryRoot(
         long version,
@@ -27,7 +29,8 @@ record DirectoryRoot(
         String revoked,
         byte[] titles,
         int editions,
-        int rankedBelow) {
+        int rankedBelow,
+        int earlierEpochs) {
     /** No {@link Head} begins with this byte, so neither can pass for the other. */
     private static final int FORMAT = 2;
 
@@ -45,7 +48,7 @@ record DirectoryRoot(
         }
     }
 
-    static DirectoryRoot of(Head head, long revokedDigest, TitleTree tree, int rankedBelow) {
+    static DirectoryRoot of(Head head, long revokedDigest, TitleTree tree, int rankedBelow, int earlierEpochs) {
         return new DirectoryRoot(
                 head.version(),
                 head.keyEpoch(),
@@ -55,7 +58,8 @@ record DirectoryRoot(
                 Sha256.hex(LatelyRevoked.jsonOf(head, revokedDigest)),
                 tree.hash,
                 tree.held,
-                rankedBelow);
+                rankedBelow,
+                earlierEpochs);
     }
 
     byte[] sign(PrivateKey key) {
@@ -69,7 +73,8 @@ record DirectoryRoot(
                 .sized(HexFormat.of().parseHex(revoked))
                 .raw(titles)
                 .number(editions)
-                .number(rankedBelow);
+                .number(rankedBelow)
+                .number(earlierEpochs);
         return Signatures.sign(out.toBytes(), key);
     }
 
@@ -91,6 +96,7 @@ record DirectoryRoot(
                 HexFormat.of().formatHex(in.sized()),
                 in.raw(TitleTree.HASH_BYTES),
                 in.integer(),
-                in.integer());
+                in.integer(),
+                in.hasMore() ? in.integer() : Keyring.EPOCHS);
     }
 }

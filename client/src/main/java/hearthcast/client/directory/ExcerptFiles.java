@@ -5,6 +5,7 @@ import hearthcast.client.directory.DirectoryRoot.LatelyRevoked;
 import hearthcast.client.directory.DirectoryRoot.Whereabouts;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Sha256;
+import hearthcast.protocol.auth.Keyring;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -98,7 +99,7 @@ final class ExcerptFiles {
         };
         TitleTree tree = new WholeTree.Growth(new TreeSet<>(head.pages().keySet()), pages, replaced, 0)
                 .from(TitleTree.Bare.RANGE);
-        DirectoryRoot root = DirectoryRoot.of(head, 0, tree, 0);
+        DirectoryRoot root = DirectoryRoot.of(head, 0, tree, 0, Keyring.EPOCHS);
         Part.Source parts =
                 hash -> hash.equals(root.servers()) ? Whereabouts.jsonOf(head) : LatelyRevoked.jsonOf(head, 0);
         return Excerpt.of(Excerpt.Frame.assemble(file.head(), root, parts, null), tree, 0);

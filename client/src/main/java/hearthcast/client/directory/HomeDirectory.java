@@ -14,6 +14,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
+import hearthcast.protocol.auth.Keyring;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
@@ -85,6 +86,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private volatile @Nullable URI lastAnswered;
     private volatile boolean isPressing;
     private volatile boolean hasFailed;
+    private volatile boolean isInTouch;
 
     // The polling thread owns these, and lends the sources to one round at a time.
     private final HomeSources sources;
@@ -154,6 +156,17 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     /** A home that finds its epoch out of date changes its key at a random moment within this time. */
     public Duration keyChangeOver() {
         return Duration.ofSeconds(listing().frame.root().keyChangeOverS());
+    }
+
+    /** Whether servers take keys of this epoch. */
+    public boolean acceptsEpoch(int epoch) {
+        DirectoryRoot root = listing().frame.root();
+        return Math.floorMod(root.keyEpoch() - epoch, Keyring.EPOCHS) <= root.earlierEpochs();
+    }
+
+    /** Whether any server answered the last poll. */
+    public boolean isInTouch() {
+        return isInTouch;
     }
 
     /** Like {@link #lookUpTitle}, but null also if it cannot tell. */
@@ -343,6 +356,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         Batch wished = wishes.take();
         isPressing = demand == Demand.DOUBT || demand == Demand.WISH;
         ExcerptReply reply = refresh(wished);
+        isInTouch = reply != null;
         URI source = lastAnswered;
         boolean isGoingWell = reply != null && source != null && catchUp(source);
         isPressing = false;

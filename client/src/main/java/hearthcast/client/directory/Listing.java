@@ -74,7 +74,12 @@ public final class Listing implements SignedDirectory {
                 .mapToInt(title -> title.id() + 1)
                 .findFirst()
                 .orElse(0);
-        Head rooted = head.withRoot(DirectoryRoot.of(head, settings.keys().revokedDigest(), tree.top(), rankedBelow)
+        Head rooted = head.withRoot(DirectoryRoot.of(
+                        head,
+                        settings.keys().revokedDigest(),
+                        tree.top(),
+                        rankedBelow,
+                        settings.keys().earlierEpochs())
                 .sign(key));
         return new Listing(rooted.sign(key), rooted, parts, tree, secret, previous);
     }

@@ -11,6 +11,10 @@ final class Unpacker {
         this.bytes = bytes;
     }
 
+    boolean hasMore() {
+        return at < bytes.length;
+    }
+
     long number() throws Rejected {
         long number = 0;
         for (int shift = 0; shift < Long.SIZE && at < bytes.length; shift += Packer.DIGIT_BITS) {

@@ -101,6 +101,7 @@ class KeyRotationTest {
             assertThat(awake.verifier().isGenuine(SEGMENT, before)).isTrue();
             run("rotate-keys", "--manifest-key", "--retire").output();
             run("rotate-keys", "--over-s", "0").output();
+            run("rotate-keys", "--retire").output();
             long version = cluster.control().popularity(Map.of("film", 0.7));
 
             assertThatThrownBy(() -> origins.put(

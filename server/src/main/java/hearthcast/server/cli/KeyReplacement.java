@@ -17,6 +17,7 @@ import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.KeyWatch;
 import hearthcast.server.control.ControlClient;
+import hearthcast.server.control.SealedPassKeys;
 import hearthcast.server.origin.Resigning;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,7 +107,12 @@ final class KeyReplacement {
                     + ". Earlier keys are accepted until `rotate-keys --manifest-key --retire`.");
         }
         awaitServers();
-        take(Rotation.Step.RETIRE, new byte[0]);
+        take(
+                Rotation.Step.RETIRE,
+                kind == KeyKind.DIRECTORY
+                        ? SealedPassKeys.seal(
+                                cluster, control.listing().settings().keys())
+                        : new byte[0]);
         return finish(newFile() + " is in use, and no earlier one is accepted. Back it up with " + cluster.joinFile()
                 + ", and copy that to every server.");
     }

@@ -75,7 +75,7 @@ final class EnrolmentDesk {
     private boolean mayReturn(Papers shown, AdmissionKeys keys) throws IOException {
         return keys.retired().stream()
                         .anyMatch(key -> key.readmits() && isKeyOf(shown, Map.of(key.epoch(), key.master())))
-                && passes.accepts(shown.id(), shown.pass());
+                && passes.accepts(shown, keys);
     }
 
     private AdminReply admit(long home, AdmissionKeys keys) {

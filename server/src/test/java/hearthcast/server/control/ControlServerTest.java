@@ -545,6 +545,22 @@ class ControlServerTest {
         assertThat(control.listing().settings().keys().revoked()).containsExactlyElementsOf(ids);
     }
 
+    @Test
+    void aHomeKnowsWhichEpochsAreStillAccepted() throws Exception {
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            control.prepareEpoch();
+            control.useEpoch(epoch, 21_600);
+            if (epoch == 1) {
+                control.retireEpochs(false);
+            }
+        }
+        awaitReplicas(control.prepareEpoch());
+
+        try (HomeDirectory home = HomeDirectory.start(dir.join(), 0, temp.resolve("home"))) {
+            assertThat(IntStream.rangeClosed(0, 3).filter(home::acceptsEpoch)).containsExactly(1, 2, 3);
+        }
+    }
+
     private List<Path> enrolledBefore(Command retirement, String... names) throws Exception {
         List<Path> folders = Stream.of(names).map(temp::resolve).toList();
         for (Path folder : folders) {
