@@ -5,15 +5,18 @@ import static hearthcast.server.source.Cdn.ok;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveEnv;
 import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
@@ -42,6 +45,26 @@ abstract class CdnStage {
     /** Its files keep their paths, so that a test can ask for them by name. */
     void start(String path) throws IOException {
         start(new Input(List.of(cdn.url(path).toString()), cdn.access(), Input.Flag.PUBLIC_URLS));
+    }
+
+    /** Lets time pass until the source has something to publish. */
+    void startWhenReady(String path) throws IOException {
+        stream = new LiveStream(
+                new Input(List.of(cdn.url(path).toString()), cdn.access(), Input.Flag.PUBLIC_URLS),
+                endAfterMs,
+                new LiveEnv(() -> Instant.ofEpochMilli(nowMs), Runnable::run),
+                notices::add);
+        for (long untilMs = nowMs + 20_000, atMs = nowMs; ; atMs += 50) {
+            nowMs = atMs;
+            try {
+                stream.start(cluster, "tv", atMs);
+                return;
+            } catch (BadInput e) {
+                if (atMs >= untilMs) {
+                    throw e;
+                }
+            }
+        }
     }
 
     void startPrivately(String path) throws IOException {

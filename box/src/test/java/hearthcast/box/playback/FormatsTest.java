@@ -16,13 +16,16 @@ import hearthcast.server.format.Containers;
 import hearthcast.server.format.Samples;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.Input;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.DeflaterInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +182,37 @@ class FormatsTest extends PackageStage {
         write("v.m3u8", playlist(key + "#EXT-X-MAP:URI=\"init\"\n", "1", "2"));
 
         assertThatThrownBy(() -> edition("/v.m3u8")).hasMessageContainingAll(name, "error message", "--any-format");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ISO-8859-1, false", "windows-1251, false", "zlib, false", "noise, false", "zlib, true", "noise, true"})
+    void norIsAnyOtherAnswerThatIsNotWhatThePlaylistDeclares(String kind, boolean isEncrypted) throws Exception {
+        byte[] clear = Samples.packets(0);
+        Files.write(folder.resolve("1"), isEncrypted ? Samples.encrypted(clear, new byte[16], 0) : clear);
+        byte[] page = "<html>Service Unavailable</html>".getBytes(UTF_8);
+        Files.write(
+                folder.resolve("2"),
+                switch (kind) {
+                    case "ISO-8859-1" -> "Accès refusé: trop de sessions.\n".getBytes(Charset.forName(kind));
+                    case "zlib" -> new DeflaterInputStream(new ByteArrayInputStream(page)).readAllBytes();
+                    case "noise" -> Arrays.copyOf(Samples.encrypted(clear, page, 0), 100);
+                    default -> "Сервер временно недоступен, повторите позднее.\r\n".getBytes(Charset.forName(kind));
+                });
+        write("v.m3u8", playlist(isEncrypted ? "#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n" : "", "1", "2"));
+
+        assertThatThrownBy(() -> edition("/v.m3u8")).hasMessageContainingAll("2: ", "error message", "--any-format");
+    }
+
+    @Test
+    void encryptedSegmentsMayStandBesideClearOnes() throws Exception {
+        Files.write(folder.resolve("1"), Samples.encrypted(Samples.packets(0), new byte[16], 0));
+        Files.write(folder.resolve("2"), Samples.packets(2000));
+        Files.write(folder.resolve("3"), Arrays.copyOf(Samples.packets(4000), 2 * 188));
+        write(
+                "v.m3u8",
+                playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n", "1", "#EXT-X-KEY:METHOD=NONE\n2", "3"));
+
+        assertThat(publish(edition("/v.m3u8")).tracks().getLast().segments()).isEqualTo(3);
     }
 
     @ParameterizedTest

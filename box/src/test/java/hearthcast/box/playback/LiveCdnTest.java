@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -341,6 +342,50 @@ class LiveCdnTest extends CdnStage {
         run(12);
 
         assertThat(playlist("v.m3u8")).containsSubsequence("502", "#EXT-X-GAP", "504");
+    }
+
+    @Test
+    void aMessageThatIsNoTextIsNotTheFirstSegmentEither() throws Exception {
+        var first = new AtomicReference<String>();
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(window(0, WINDOW, "", n -> n + ".ts"))
+                : first.updateAndGet(name -> name == null ? ask.name() : name).equals(ask.name())
+                        ? ok("Try again in a minute\0")
+                        : ok(Samples.packets(2000 * Long.parseLong(ask.name().replace(".ts", ""))));
+        start("/v.m3u8");
+
+        assertThat(playlist("v.m3u8")).containsOnlyOnce("#EXT-X-GAP").contains("#EXT-X-GAP\n" + first.get());
+    }
+
+    @Test
+    void norIsItWhileNoOtherSegmentIsListed() throws Exception {
+        long first = nowMs / 2000;
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(window(0, 1, "", n -> n + ".ts"))
+                : nowMs / 2000 < first + 2 ? ok("Try again in a minute\0") : ok(Samples.packets(nowMs));
+        startWhenReady("/v.m3u8");
+        run(12);
+
+        assertThat(track(0)).isNotEmpty().noneMatch(segment -> segment.contains("Try again"));
+    }
+
+    @Test
+    void anUnknownFormatPassesInAWindowOfOneSegment() throws Exception {
+        cdn.script =
+                ask -> ok(ask.name().equals("v.m3u8") ? window(0, 1, "", n -> n + ".x") : "Raw frames\0" + ask.name());
+        startWhenReady("/v.m3u8");
+        run(12);
+
+        assertThat(track(0)).containsSequence("Raw frames\0" + "501.x", "Raw frames\0" + "502.x");
+    }
+
+    @Test
+    void segmentsOfAnUnknownFormatVouchForEachOther() throws Exception {
+        cdn.script =
+                ask -> ok(ask.name().equals("v.m3u8") ? window(0, WINDOW, "", n -> n + ".x") : "Frames\0" + ask.name());
+        start("/v.m3u8");
+
+        assertThat(playlist("v.m3u8")).contains(".x").doesNotContain("#EXT-X-GAP");
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.crypto.Cipher;
@@ -58,6 +59,27 @@ public final class Aes128 {
                 .orElse(new byte[0]);
     }
 
+    /**
+     * A segment in the clear, as far as it goes.
+     *
+     * @param isPadded whether it ends as a finished one does. One that is cut does so once in 256.
+     */
+    public record Opened(byte[] bytes, boolean isPadded) {}
+
+    /** Empty unless the segment's beginning shows that the key fits. */
+    public static Optional<Opened> open(byte[] keyFile, BigInteger iv, byte[] segment) {
+        byte[] clear = head(keyFile, iv, segment, segment.length);
+        int padding = clear.length == segment.length ? paddingOf(clear) : 0;
+        return clear.length == 0
+                ? Optional.empty()
+                : Optional.of(new Opened(Arrays.copyOf(clear, clear.length - padding), padding > 0));
+    }
+
+    /** Whether whole packets of a transport stream, padded, can have this size. One size of whole blocks in twelve can. */
+    public static boolean mayHoldPackets(int size) {
+        return size > 0 && size % BLOCK_BYTES == 0 && (size - 1) % Containers.PACKET_BYTES < BLOCK_BYTES;
+    }
+
     /** For a file that is text. */
     static boolean mayBeKey(byte[] file) {
         return PRINTABLE_KEY.matcher(new String(file, ISO_8859_1)).matches();
@@ -94,13 +116,25 @@ public final class Aes128 {
         int last = segment.length - BLOCK_BYTES;
         byte[] before = last == 0 ? bytesOf(iv) : Arrays.copyOfRange(segment, last - BLOCK_BYTES, last);
         byte[] tail = decrypt(key, before, segment, last, BLOCK_BYTES);
-        int padding = tail[BLOCK_BYTES - 1];
+        int padding = paddingOf(tail);
+        byte[] unpadded = Arrays.copyOf(head, Math.min(head.length, segment.length - padding));
+        return padding >= SURE_PADDING_BYTES
+                || (padding > 0
+                        && (SYNC_WORD.matcher(new String(head, ISO_8859_1)).lookingAt()
+                                || Format.of(unpadded, false, false) == Format.SUBTITLES
+                                || Format.isUtf8Text(unpadded)
+                                || Format.isUtf8Text(Arrays.copyOf(tail, BLOCK_BYTES - padding))));
+    }
+
+    /** How many of the last bytes are padding, or 0 if they are none. */
+    private static int paddingOf(byte[] blocks) {
+        int padding = blocks.length == 0 ? 0 : blocks[blocks.length - 1];
         return padding >= 1
-                && padding <= BLOCK_BYTES
-                && IntStream.range(BLOCK_BYTES - padding, BLOCK_BYTES).allMatch(at -> tail[at] == padding)
-                && (padding >= SURE_PADDING_BYTES
-                        || SYNC_WORD.matcher(new String(head, ISO_8859_1)).lookingAt()
-                        || Format.isUtf8Text(Arrays.copyOf(tail, BLOCK_BYTES - padding)));
+                        && padding <= BLOCK_BYTES
+                        && IntStream.range(blocks.length - padding, blocks.length)
+                                .allMatch(at -> blocks[at] == padding)
+                ? padding
+                : 0;
     }
 
     private static boolean isBlocks(byte[] segment) {

@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +24,7 @@ import java.util.stream.Stream;
 public final class Containers {
     static final int PACKET_BYTES = 188;
     static final byte SYNC = 0x47;
+    static final int PID = 0x1fff;
     private static final int PACKETS_CHECKED = 3;
     private static final int BOX_HEAD_BYTES = 8;
     private static final Set<String> FRAGMENT_BOXES = Set.of("styp", "sidx", "emsg", "prft", "moof");
@@ -87,6 +94,34 @@ public final class Containers {
     }
 
     /**
+     * About how long its longest stream plays, if it has several timestamps to tell that by.
+     *
+     * @param initialization has an MP4's timescale; may be empty
+     */
+    public static OptionalLong lengthMs(byte[] segment, Supplier<byte[]> initialization) {
+        Map<Long, NavigableSet<Long>> streams = new HashMap<>();
+        BiConsumer<Long, Long> note = (stream, ms) -> {
+            if (ms >= 0) {
+                streams.computeIfAbsent(stream, _ -> new TreeSet<>()).add(ms);
+            }
+        };
+        if (hasPackets(segment, PACKETS_CHECKED)) {
+            for (int at = 0; at + PACKET_BYTES <= segment.length; at += PACKET_BYTES) {
+                if (startsUnit(segment, at)) {
+                    note.accept(number(segment, at + 1, 2) & PID, Math.floorDiv(packetTime(segment, at), TICKS_PER_MS));
+                }
+            }
+        } else if (Box.of(segment).find("moof").count() > 1) {
+            Box header = Box.of(initialization.get());
+            Box.of(segment).find("moof").forEach(one -> note.accept(trackOf(one), fragmentStartMs(one, header)));
+        }
+        return streams.values().stream()
+                .filter(times -> times.size() > 1)
+                .mapToLong(times -> (times.last() - times.first()) * times.size() / (times.size() - 1))
+                .max();
+    }
+
+    /**
      * The first timestamp of a segment's sound or pictures.
      *
      * @param initialization has an MP4's timescale; may be empty
@@ -96,7 +131,12 @@ public final class Containers {
         if (hasPackets(segment, PACKETS_CHECKED)) {
             ms = Math.floorDiv(packetsStart(segment), TICKS_PER_MS);
         } else if (beginsWithBox(segment)) {
-            ms = fragmentStartMs(Box.of(segment), Box.of(initialization.length > 0 ? initialization : segment));
+            Box header = Box.of(initialization.length > 0 ? initialization : segment);
+            ms = Box.of(segment)
+                    .find("moof")
+                    .mapToLong(one -> fragmentStartMs(one, header))
+                    .findFirst()
+                    .orElse(-1);
         } else {
             String head = text(segment, Format.MAX_HEAD_BYTES);
             int at = head.startsWith("ID3") ? head.indexOf(AUDIO_TIMESTAMP) : -1;
@@ -127,15 +167,21 @@ public final class Containers {
 
     /** The presentation time in the first PES header of sound or pictures, or -1. Timed metadata has a clock of its own. */
     private static long packetsStart(byte[] stream) {
-        for (int at = 0; at + PACKET_BYTES <= stream.length; at += PACKET_BYTES) {
-            int pes = payloadAt(stream, at);
-            long startCode = startsUnit(stream, at) && pes + 14 <= at + PACKET_BYTES ? number(stream, pes, 4) : 0;
-            if (startCode >= 0x1c0 && startCode <= 0x1ef && (stream[pes + 7] & 0x80) != 0) {
-                long marked = number(stream, pes + 9, 5); // 3, 15 and 15 bits, each followed by a marker.
-                return ((marked >> 33 & 0x7) << 30) | ((marked >> 17 & 0x7fff) << 15) | (marked >> 1 & 0x7fff);
-            }
+        return IntStream.range(0, stream.length / PACKET_BYTES)
+                .mapToLong(packet -> packetTime(stream, packet * PACKET_BYTES))
+                .filter(time -> time >= 0)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private static long packetTime(byte[] stream, int at) {
+        int pes = payloadAt(stream, at);
+        long startCode = startsUnit(stream, at) && pes + 14 <= at + PACKET_BYTES ? number(stream, pes, 4) : 0;
+        if (startCode < 0x1c0 || startCode > 0x1ef || (stream[pes + 7] & 0x80) == 0) {
+            return -1;
         }
-        return -1;
+        long marked = number(stream, pes + 9, 5); // 3, 15 and 15 bits, each followed by a marker.
+        return ((marked >> 33 & 0x7) << 30) | ((marked >> 17 & 0x7fff) << 15) | (marked >> 1 & 0x7fff);
     }
 
     static boolean startsUnit(byte[] stream, int packet) {
@@ -147,9 +193,13 @@ public final class Containers {
         return packet + 4 + (hasAdaptation ? 1 + Byte.toUnsignedInt(stream[packet + 4]) : 0);
     }
 
-    private static long fragmentStartMs(Box segment, Box initialization) {
-        long track = segment.field(4, 4, 4, "moof", "traf", "tfhd");
-        long ticks = segment.field(4, 4, 8, "moof", "traf", "tfdt");
+    private static long trackOf(Box fragment) {
+        return fragment.field(4, 4, 4, "traf", "tfhd");
+    }
+
+    private static long fragmentStartMs(Box fragment, Box initialization) {
+        long track = trackOf(fragment);
+        long ticks = fragment.field(4, 4, 8, "traf", "tfdt");
         return initialization
                 .find("moov", "trak")
                 .filter(one -> one.field(12, 20, 4, "tkhd") == track)

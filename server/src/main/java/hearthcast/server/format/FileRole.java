@@ -6,7 +6,7 @@ import java.util.Set;
 /**
  * What a manifest says that a file is, and so which formats it may have. A source that fails may answer 200 with a message,
  * and that is text of no format that the role allows. Bytes that are no text pass in every role, since an encrypted file
- * shows nothing more. Only the rest of their rendition can show that they are {@linkplain Format#goesWith out of place}.
+ * shows nothing more. Only the rest of their rendition can show that they are {@linkplain Shape#goesWith out of place}.
  */
 public enum FileRole {
     /** Its reader says what is wrong with one that is empty or no text. */
@@ -25,6 +25,7 @@ public enum FileRole {
     /** A side file or a DRM system's key, whose format no manifest gives. */
     DATA(
             "data",
+            Format.COMPRESSED,
             Format.PICTURE,
             Format.SUBTITLES,
             Format.MANIFEST,

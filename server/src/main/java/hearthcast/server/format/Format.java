@@ -4,17 +4,24 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.InflaterInputStream;
 
 /** What a file is, by how it begins. */
 public enum Format {
     /** MPEG-TS, ISO BMFF, WebM or packed audio. */
     CONTAINER,
     PICTURE,
-    /** Ciphertext, or media that shows too little of its framing to be told from that. */
+    /** With gzip, zlib or Zstandard, which no player undoes unless HTTP says so. */
+    COMPRESSED,
+    /** It begins as media does, but by too few bits to be told from ciphertext. */
+    BARE,
+    /** Ciphertext, or whatever else looks random. */
     OPAQUE,
-    /** No text and no media, and too regular for ciphertext. A message looks so if it is gzipped, or has control characters. */
+    /** No text and no media, and too regular for ciphertext. A message looks so if it has control characters. */
     GARBLED,
     /** One or two blocks of a cipher's length, which are too few to tell which of the last two it is. */
     SCANT,
@@ -47,14 +54,18 @@ public enum Format {
     private static final Pattern PICTURE_START = Pattern.compile(
             "(?s)\\xff\\xd8\\xff(?:..{2}(?:JFIF|Exif|Lavc)|\\xdb\\x00[\\x43\\x84])|\\x89PNG\\r\\n|GIF8[79]a|RIFF.{4}WEBP");
 
-    /** ADTS or MP3, LATM, AC-3, AC-4, DTS, a program stream, a short TS or M2TS, any MP4 box, FLV, Ogg, FLAC and WAVE. */
-    private static final Pattern MEDIA_START = Pattern.compile(
-            "(?s)[\\xffV][\\xe0-\\xff]|\\x0b\\x77|\\xac[@A]|\\x7f\\xfe"
-                    + "|\\x00\\x00\\x01|G(?:.{187}G)?.{187}\\z|.{4}G.{191}G|\\x00\\x00..\\w{4}|.{4}mdat|FLV\\x01|OggS|fLaC|RIFF");
+    /** ADTS or MP3, LATM, AC-3, AC-4, DTS, a program stream, a short or shifted TS, M2TS, any MP4 box, FLV, Ogg, FLAC and WAVE. */
+    private static final Pattern MEDIA_START =
+            Pattern.compile("(?s)[\\xffV][\\xe0-\\xff]|\\x0b\\x77|\\xac[@A]|\\x7f\\xfe"
+                    + "|\\x00\\x00\\x01|G(?:.{187}G)?.{187}\\z|.{0,187}G.{187}G.{187}G|.{4}G.{191}G"
+                    + "|\\x00\\x00..\\w{4}|.{4}mdat|FLV\\x01|OggS|fLaC|RIFF");
 
-    /** By 37 bits of its header (RFC 1952, 2.3). */
-    private static final Pattern GZIP_START =
-            Pattern.compile("(?s)\\x1f\\x8b\\x08[\\x00-\\x1f].{4}[\\x00\\x02\\x04][\\x00-\\x13\\xff]");
+    /** gzip by 37 bits of its header (RFC 1952, 2.3), and Zstandard by 32 (RFC 8878, 3.1.1). */
+    private static final Pattern COMPRESSED_START = Pattern.compile(
+            "(?s)\\x1f\\x8b\\x08[\\x00-\\x1f].{4}[\\x00\\x02\\x04][\\x00-\\x13\\xff]|\\x28\\xb5\\x2f\\xfd");
+
+    /** Two words in a row, a JSON member or a closing tag. */
+    private static final Pattern PHRASE = Pattern.compile("\\p{Alpha}{2} \\p{Alpha}{2}|\"\\w++\"\\s*+:|</\\w++>");
 
     private static final Pattern PROLOGUE = Pattern.compile("(?is)(?:\\s++|<\\?.*?\\?>|<!--.*?-->|<!doctype[^>]*+>)*+");
     private static final Pattern ROOT = Pattern.compile("<(?:[\\w.-]++:)?+([\\w.-]++)[\\s/>]");
@@ -81,6 +92,10 @@ public enum Format {
 
     /** By a file's first bytes. {@code isWhole} is false if it may go on after them. */
     public static Format of(byte[] head, boolean isWhole) {
+        return of(head, isWhole, true);
+    }
+
+    static Format of(byte[] head, boolean isWhole, boolean mayBeSealed) {
         String bytes = new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1);
         if (UTF_16_TEXT.matcher(bytes).lookingAt()) {
             return ofText(new String(head, 0, Math.min(head.length, MAX_HEAD_BYTES), UTF_16), isWhole);
@@ -88,7 +103,10 @@ public enum Format {
         if (PICTURE_START.matcher(bytes).lookingAt()) {
             return PICTURE;
         }
-        boolean mayBeCiphertext = head.length < SURE_TEXT_BYTES && head.length % Aes128.BLOCK_BYTES == 0;
+        if (COMPRESSED_START.matcher(bytes).lookingAt() || isDeflatedText(head)) {
+            return COMPRESSED;
+        }
+        boolean mayBeCiphertext = mayBeSealed && head.length < SURE_TEXT_BYTES && head.length % Aes128.BLOCK_BYTES == 0;
         if (mayBeCiphertext ? !isUtf8Text(head) : CONTROL.matcher(bytes).find()) {
             return Containers.isContainer(head) ? CONTAINER : ofUnframed(bytes);
         }
@@ -97,12 +115,24 @@ public enum Format {
 
     /** Whether it is no text, and has no framing that is known. */
     public boolean isUnframed() {
-        return this == OPAQUE || this == GARBLED || this == SCANT;
+        return this == BARE || this == OPAQUE || this == GARBLED || this == SCANT;
     }
 
-    /** Whether a file of this format can be of one rendition with one of the other. */
-    public boolean goesWith(Format other) {
-        return this != GARBLED || other == GARBLED || other == SCANT || other == EMPTY;
+    /** Whether there is text among a file's first bytes, as in a message. */
+    public static boolean hasPhrase(byte[] head) {
+        return PHRASE.matcher(new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1).replace("\0", ""))
+                .find();
+    }
+
+    /** zlib's header has too few bits to count alone (RFC 1950, 2.2). */
+    private static boolean isDeflatedText(byte[] head) {
+        try (var inflated = new InflaterInputStream(new ByteArrayInputStream(head))) {
+            byte[] text = inflated.readNBytes(SURE_TEXT_BYTES);
+            return text.length > 0
+                    && !CONTROL.matcher(new String(text, ISO_8859_1)).find();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Half of ciphertext's bytes have their top bit set. Under an eighth of 48 or more do once in a billion files. */
@@ -111,10 +141,7 @@ public enum Format {
             return SCANT;
         }
         boolean isRegular = bytes.chars().filter(one -> one > Byte.MAX_VALUE).count() * 8 < bytes.length();
-        return GZIP_START.matcher(bytes).lookingAt()
-                        || (isRegular && !MEDIA_START.matcher(bytes).lookingAt())
-                ? GARBLED
-                : OPAQUE;
+        return MEDIA_START.matcher(bytes).lookingAt() ? BARE : isRegular ? GARBLED : OPAQUE;
     }
 
     /** Sixteen random bytes are that about once in a million. */

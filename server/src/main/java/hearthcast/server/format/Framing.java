@@ -1,6 +1,7 @@
 package hearthcast.server.format;
 
 import static hearthcast.server.format.Containers.PACKET_BYTES;
+import static hearthcast.server.format.Containers.PID;
 import static hearthcast.server.format.Containers.number;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -23,7 +24,6 @@ public record Framing(List<String> parts) {
     private static final int H264 = 0x1b;
     private static final int AAC = 0x0f;
     private static final int METADATA = 0x15;
-    private static final int PID = 0x1fff;
     private static final int LENGTH = 0xfff;
 
     /** An ADTS header's profile, sampling rate and channels, in its third and fourth bytes. */

@@ -13,6 +13,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
 import hearthcast.server.format.Framing;
+import hearthcast.server.format.Shape;
 import hearthcast.server.publish.Locks.Lock;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Grade;
@@ -308,10 +309,10 @@ public final class Edition {
                     .filter(this::isThere)
                     .map(this::fileOf)
                     .toList();
-            Set<Format> formats = there.stream().map(file -> file.format).collect(Collectors.toSet());
-            there.forEach(file -> source.checkSegment(file.reference, file.format, formats));
+            Set<Shape> shapes = there.stream().map(file -> file.shape).collect(Collectors.toSet());
+            there.forEach(file -> source.checkSegment(file.reference, file.shape, shapes));
         }
-        files.values().forEach(file -> source.checkInitialization(file.reference, file.format));
+        files.values().forEach(file -> source.checkInitialization(file.reference, file.shape));
     }
 
     /** One of no stated kind may be subtitles, which may be empty. That is settled once all its files have been seen. */
@@ -326,10 +327,10 @@ public final class Edition {
                 .filter(one -> rendition.role() == FileRole.SEGMENT && isThere(one))
                 .filter(one -> fileOf(one).reference.url() != null)
                 .toList();
-        FileRole role =
-                FileRole.beside(there.stream().map(one -> fileOf(one).format).toList());
+        FileRole role = FileRole.beside(
+                there.stream().map(one -> fileOf(one).shape.format()).toList());
         there.stream()
-                .filter(one -> !role.allows(fileOf(one).format))
+                .filter(one -> !role.allows(fileOf(one).shape.format()))
                 .flatMap(one -> find(one.as(role), isEnded).stream())
                 .forEach(file -> files.put(file.reference.path(), file));
     }
@@ -488,7 +489,8 @@ public final class Edition {
     /** A key, or the beginning of a file. One that is fetched has shown already whether it is worth a request. */
     private byte[] head(Reference reference) {
         FirstLook file = files.get(reference.path());
-        if (file == null || (reference.url() != null && file.format != Format.CONTAINER && reference.lock() == null)) {
+        if (file == null
+                || (reference.url() != null && file.shape.format() != Format.CONTAINER && reference.lock() == null)) {
             return keys.getOrDefault(reference.path(), new byte[0]);
         }
         int length = (int) Math.min(end(reference) - reference.offset(), Framing.HEAD_BYTES);

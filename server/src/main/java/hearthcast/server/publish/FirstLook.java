@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.client.hls.Piece;
 import hearthcast.common.io.Crc;
 import hearthcast.server.format.Format;
+import hearthcast.server.format.Shape;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Stat;
@@ -21,7 +22,7 @@ final class FirstLook {
 
     final Reference reference;
     final Stat stat;
-    final Format format;
+    final Shape shape;
 
     private final PackageFiles source;
     private final boolean isFinished;
@@ -37,9 +38,9 @@ final class FirstLook {
         this.isFinished = isFinished;
         Content head = source.head(reference);
         stat = head.stat();
-        format = Format.of(head.bytes(), head.bytes().length == stat.size());
+        shape = Shape.of(head.bytes(), stat.size(), reference.isSealed());
         // Ciphertext differs from its first block on, so the bytes that came with its size will do.
-        boolean isHead = format.isUnframed();
+        boolean isHead = shape.format().isUnframed();
         sampleBytes = mayGrow() ? 0 : (int) Math.min(stat.size(), isHead ? Format.HEAD_BYTES : SAMPLE_BYTES);
         sampleAt = isHead || mayGrow() ? 0 : Math.min((stat.size() - sampleBytes) / 2, FURTHEST_SAMPLE);
         sampleCrc = sample(head);

@@ -126,7 +126,7 @@ final class LiveLane {
         if (file == null || !hasContent(ready) || (part.isOpen && !hasPaused)) {
             return new Read(part, ready, null);
         }
-        Content content = trouble.attempt(() -> title.source.read(file, LiveFiles.MAX_FILE_BYTES));
+        Content content = trouble.attempt(() -> title.source.readAsset(file));
         if (part.isOpen) {
             return new Read(part, ready, content);
         }

@@ -10,6 +10,7 @@ import hearthcast.server.publish.Rendition.Segment;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -48,6 +49,11 @@ final class LiveTimestamps {
 
     Optional<Framing> framing(Segment segment, byte[] content) {
         return Seams.framing(segment, content, this::contentOf);
+    }
+
+    /** A key or map, or no bytes if that would take a request. */
+    byte[] atHand(Reference file) {
+        return file.url() == null ? contentOf(file) : Objects.requireNonNullElse(kept(file), new byte[0]);
     }
 
     /** A large map has to be read here, and so has a key that an earlier publisher placed. */

@@ -5,7 +5,6 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.Containers;
 import hearthcast.server.format.FileRole;
-import hearthcast.server.format.Format;
 import hearthcast.server.format.Framing;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.PackageFiles.Content;
@@ -23,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -117,6 +115,8 @@ final class LiveTrack {
     private final String name;
     private final IntPredicate isBeside;
     private final LiveTitle.Trouble trouble;
+    private final SegmentGate gate;
+    private final Unfinished unfinished;
 
     /** Replaced, and never changed. */
     private volatile NavigableMap<Long, Taken> run = new TreeMap<>();
@@ -128,9 +128,6 @@ final class LiveTrack {
     private volatile boolean isSound;
     private volatile FileRole role = FileRole.SEGMENT;
     private volatile boolean hasTimeline;
-
-    /** Its last file's. That says what it has where its manifest does not, as a lone playlist does not. */
-    private volatile Format shown = Format.EMPTY;
 
     private volatile boolean hasToldOfNoTimes;
     private volatile boolean hasHadSeam;
@@ -157,6 +154,8 @@ final class LiveTrack {
         this.title = title;
         this.name = name;
         this.trouble = title.new Trouble();
+        this.gate = new SegmentGate(title.source);
+        this.unfinished = new Unfinished(title.timestamps::atHand);
     }
 
     /** {@link Track#NONE} until it has one. */
@@ -246,6 +245,7 @@ final class LiveTrack {
         if (nowMs < retryMs || (fetched && !requests.ask(nowMs))) {
             return List.of();
         }
+        gate.onListed(first, listed);
         List<Ready> ready = new ArrayList<>();
         long bytes = title.files.unsentBytes(track);
         int there = -1;
@@ -260,7 +260,8 @@ final class LiveTrack {
                     ? null
                     : read(segment, isLeftOver, newest && isYoung(segment, nowMs));
             failingMs = content != null ? Long.MAX_VALUE : mayPass() ? Math.min(failingMs, nowMs) : failingMs;
-            if (content != null && newest && isYoung(segment, nowMs) && isUnfinished(segment, content.bytes())) {
+            if (content != null
+                    && unfinished.holds(first + i, segment, content.bytes(), newest, isYoung(segment, nowMs), nowMs)) {
                 break;
             }
             if (content == null && !segment.optional()) {
@@ -469,22 +470,11 @@ final class LiveTrack {
         return Edition.track(bytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower);
     }
 
-    private Content fetch(Reference file) {
-        Content content = title.source.read(
-                file.as(role == FileRole.SEGMENT ? FileRole.beside(Set.of(shown)) : role), LiveFiles.MAX_FILE_BYTES);
-        Format format = Format.of(content.bytes(), true);
-        if (file.isWhole()) {
-            title.source.checkSegment(file, format, Set.of(shown));
-        }
-        shown = format == Format.EMPTY ? shown : format;
-        return content;
-    }
-
     /** Null if it cannot be read. */
     @Nullable
     Content tryRead(Reference file) {
         try {
-            return fetch(file);
+            return gate.read(file, role);
         } catch (BadInput | UncheckedIOException _) {
             return null;
         }
@@ -570,7 +560,7 @@ final class LiveTrack {
         Content content = trouble.attempt(() -> {
             title.files.checkKind(file);
             try {
-                return fetch(file);
+                return gate.read(file, role);
             } catch (BadInput e) {
                 if (due && PackageFiles.isMissing(e)) {
                     return null;
@@ -597,12 +587,6 @@ final class LiveTrack {
                 && stat != null
                 && !isLeftOver.test(segment, stat)
                 && file.offset() + file.length() <= stat.size();
-    }
-
-    /** A range has the length that was listed, and cannot grow. */
-    private static boolean isUnfinished(Segment segment, byte[] content) {
-        Reference file = segment.reference();
-        return content.length == 0 || (file != null && file.isWhole() && Containers.isCutShort(content));
     }
 
     private boolean isYoung(Segment segment, long nowMs) {

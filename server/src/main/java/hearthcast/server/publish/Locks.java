@@ -33,7 +33,7 @@ final class Locks {
 
     /** Gives each segment under a key that is published its lock, and the key that of its newest segment. */
     static List<Item> tie(Playlist playlist) {
-        List<Item> items = new ArrayList<>(playlist.items());
+        List<Item> items = sealed(playlist.items());
         if (playlist.has("EXT-X-I-FRAMES-ONLY")) {
             return items; // Its ranges are not encrypted one by one.
         }
@@ -53,6 +53,24 @@ final class Locks {
                 items.set(keyAt, locked(key, lock));
             }
             number += item.line().isUri() ? 1 : 0;
+        }
+        return items;
+    }
+
+    /** Marks the segments and maps that are encrypted whole, and not sample by sample. */
+    private static List<Item> sealed(List<Item> written) {
+        List<Item> items = new ArrayList<>();
+        boolean isSealed = false;
+        for (Item item : written) {
+            PlaylistLine line = item.line();
+            Reference file = item.reference();
+            if (line.tag().equals("EXT-X-KEY")) {
+                isSealed = !String.valueOf(line.attribute("METHOD")).matches("NONE|SAMPLE-.*");
+            }
+            items.add(
+                    isSealed && file != null && (line.isUri() || line.tag().equals("EXT-X-MAP"))
+                            ? new Item(line, file.sealed(), item.described(), item.gap())
+                            : item);
         }
         return items;
     }

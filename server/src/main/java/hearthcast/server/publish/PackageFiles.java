@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.server.format.Aes128;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
+import hearthcast.server.format.Shape;
 import hearthcast.server.publish.Locator.Found;
 import hearthcast.server.publish.Locks.Lock;
 import hearthcast.server.publish.Reference.Kind;
@@ -244,36 +245,41 @@ final class PackageFiles {
                 && (lock.key().url() != null || lock.segment().url() != null);
     }
 
-    /** Refuses a fetched segment that cannot be of one rendition with segments of the other formats. */
-    void checkSegment(Reference file, Format format, Set<Format> others) {
-        checkBeside(file, format, others);
-        segmentFormats.add(format);
+    /** Whether the file is held to its role. A local package is its operator's own, and is taken as it is. */
+    boolean judges(Reference file) {
+        return file.url() != null && !has(Input.Flag.ANY_FORMAT);
+    }
+
+    /** Refuses a fetched segment that cannot be of one rendition with segments of the other shapes. */
+    void checkSegment(Reference file, Shape shape, Set<Shape> others) {
+        checkBeside(file, shape, others);
+        segmentFormats.add(shape.format());
     }
 
     /** The same for a file that may be an initialisation segment, by all the segments so far. */
-    void checkInitialization(Reference file, Format format) {
-        if (file.role() == FileRole.INITIALIZATION
-                && segmentFormats.contains(Format.CONTAINER)
-                && !segmentFormats.contains(format)) {
-            checkBeside(file, format, segmentFormats);
+    void checkInitialization(Reference file, Shape shape) {
+        if (file.role() == FileRole.INITIALIZATION) {
+            boolean isAlone = segmentFormats.contains(Format.CONTAINER) && !segmentFormats.contains(shape.format());
+            checkBeside(file, shape, isAlone ? Set.of(Shape.CONTAINER) : Set.of());
         }
     }
 
-    private void checkBeside(Reference file, Format format, Set<Format> others) {
-        if (file.url() != null
-                && !has(Input.Flag.ANY_FORMAT)
-                && !others.stream().allMatch(format::goesWith)) {
+    private void checkBeside(Reference file, Shape shape, Set<Shape> others) {
+        if (judges(file)
+                && !(file.role().allows(shape.format()) && others.stream().allMatch(shape::goesWith))) {
             throw bad(file.where(), file.shown() + ": " + file.role().refusal(), null);
         }
     }
 
     /** A live stream's key, initialisation segment or side file. */
     byte[] readBeside(Reference file) {
-        if (file.kind() == Kind.KEY) {
-            return readProvenKey(file);
-        }
-        byte[] content = read(file, LiveFiles.MAX_FILE_BYTES).bytes;
-        checkInitialization(file, Format.of(content, true));
+        return file.kind() == Kind.KEY ? readProvenKey(file) : readAsset(file).bytes;
+    }
+
+    /** One of those that is no key. */
+    Content readAsset(Reference file) {
+        Content content = read(file, LiveFiles.MAX_FILE_BYTES);
+        checkInitialization(file, Shape.of(content.bytes, content.bytes.length, file.isSealed()));
         return content;
     }
 

@@ -373,7 +373,7 @@ final class PlaylistReader {
         String name = "hearthcast-keys/" + UUID.nameUUIDFromBytes(key) + ".key";
         return new Item(
                 line.withUri(Locator.uriOf(path, name)),
-                new Reference(Kind.KEY, name, null, 0, Reference.WHOLE, key, role, null, where(line)),
+                new Reference(Kind.KEY, name, null, 0, Reference.WHOLE, key, role, false, null, where(line)),
                 null,
                 false);
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param length how many there are, or {@link #WHOLE}
  * @param embedded the content, for a key that was written into the playlist itself
  * @param role what it has to be, if it is fetched
+ * @param isSealed whether its manifest says that all of it is encrypted, under whatever key
  * @param lock of a segment under an AES-128 key that is published; of that key, its newest segment's
  * @param where the manifest and the place in it, for messages
  */
@@ -25,6 +26,7 @@ record Reference(
         long length,
         byte @Nullable [] embedded,
         FileRole role,
+        boolean isSealed,
         @Nullable Lock lock,
         String where) {
     static final long WHOLE = -1;
@@ -45,23 +47,27 @@ record Reference(
             case ASSET -> FileRole.DATA;
             case KEY -> FileRole.KEY;
         };
-        return new Reference(kind, path, url, 0, WHOLE, null, role, null, where);
+        return new Reference(kind, path, url, 0, WHOLE, null, role, false, null, where);
     }
 
     Reference narrow(long from, long bytes, String writtenAt) {
-        return new Reference(kind, path, url, from, bytes, null, role, lock, writtenAt);
+        return new Reference(kind, path, url, from, bytes, null, role, isSealed, lock, writtenAt);
     }
 
     Reference at(URI other) {
-        return new Reference(kind, path, other, offset, length, embedded, role, lock, where);
+        return new Reference(kind, path, other, offset, length, embedded, role, isSealed, lock, where);
     }
 
     Reference as(FileRole other) {
-        return new Reference(kind, path, url, offset, length, embedded, other, lock, where);
+        return new Reference(kind, path, url, offset, length, embedded, other, isSealed, lock, where);
     }
 
     Reference with(Lock other) {
-        return new Reference(kind, path, url, offset, length, embedded, role, other, where);
+        return new Reference(kind, path, url, offset, length, embedded, role, isSealed, other, where);
+    }
+
+    Reference sealed() {
+        return new Reference(kind, path, url, offset, length, embedded, role, true, lock, where);
     }
 
     boolean isWhole() {

@@ -83,6 +83,9 @@ final class Representation {
     /** The file of those ranges in its list that name none, or empty. */
     private final String impliedFile;
 
+    /** Whether its segments are encrypted whole (ISO/IEC 23009-4). */
+    private final boolean isSealed;
+
     private @Nullable Origin origin;
 
     Representation(Mpd mpd, Period period, List<Element> described, int set, String id) {
@@ -103,6 +106,9 @@ final class Representation {
         URI url = mpd.locator().url();
         query = url == null ? "" : UrlQueries.of(levels(), url);
         impliedFile = base.isEmpty() ? mendList() : "";
+        isSealed = described.stream()
+                .flatMap(level -> Xml.children(level, "ContentProtection").stream())
+                .anyMatch(one -> one.getAttribute("schemeIdUri").contains(":dash:sea"));
     }
 
     private Representation(Representation whole, Element list) {
@@ -116,6 +122,7 @@ final class Representation {
         base = whole.base;
         query = whole.query;
         impliedFile = "";
+        isSealed = whole.isSealed;
     }
 
     boolean hasOtherHosts() {
@@ -509,7 +516,8 @@ final class Representation {
     }
 
     Reference reference(Found file, Address address, Kind kind) {
-        Reference whole = Reference.whole(kind, file.path(), file.url(), where());
+        Reference clear = Reference.whole(kind, file.path(), file.url(), where());
+        Reference whole = isSealed ? clear.sealed() : clear;
         if (address.range.isEmpty()) {
             return whole;
         }

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,29 +79,55 @@ final class Answer implements AutoCloseable {
 
     /** Whether it ends only with its connection, so that one which was cut short looks whole. */
     boolean isUnframed() {
-        return length() < 0 && !isCompressed() && header("Transfer-Encoding").isEmpty();
+        return length() < 0 && !isCompressed() && transferCoding().isEmpty();
     }
 
+    /** Refuses an answer whose headers disagree on that. */
     Extent extent() throws Refused {
-        if (status() != 206) {
-            long size = isCompressed() ? -1 : length();
-            return new Extent(0, size, size);
-        }
+        long sent = isCompressed() ? -1 : length();
         Matcher range = CONTENT_RANGE.matcher(header("Content-Range"));
         if (!range.matches() || range.group(1) == null) {
-            throw new Refused("it sent part of the file without saying which", 0);
+            if (status() == 206) {
+                throw new Refused("it sent part of the file without saying which", 0);
+            }
+            return new Extent(0, sent, sent);
         }
-        return new Extent(
+        Extent stated = new Extent(
                 Long.parseLong(range.group(1)),
                 Long.parseLong(range.group(2)) + 1,
                 range.group(3).equals("*") ? -1 : Long.parseLong(range.group(3)));
+        if (status() == 206) {
+            if (sent > stated.end - stated.start) {
+                throw longerThanItsRange();
+            }
+            return stated;
+        }
+        if ((stated.start > 0 || stated.end < stated.size) && (length() < 0 || length() != stated.size)) {
+            throw new Refused("it sent part of the file with status 200; have the server send 206, or all of it", 0);
+        }
+        return new Extent(0, sent, sent);
+    }
+
+    static Refused longerThanItsRange() {
+        return new Refused(
+                "its answer is longer than its Content-Range; have the server send that range, or all of it with 200",
+                0);
+    }
+
+    /** How long it asks its caller to wait. A date counts from the source's own clock (RFC 9110, 10.2.3). */
+    Duration retryAfter() {
+        String wait = header("Retry-After");
+        long sentMs = dateMs("Date").orElseGet(System::currentTimeMillis);
+        return wait.matches("[0-9]{1,9}")
+                ? Duration.ofSeconds(Long.parseLong(wait))
+                : Duration.ofMillis(dateMs("Retry-After").orElse(sentMs) - sentMs);
     }
 
     Stat stat(long size) {
-        long modifiedMs = Optional.ofNullable(DateFormatter.parseHttpDate(header("Last-Modified")))
-                .map(date -> date.toInstant().toEpochMilli())
-                .orElse(0L);
-        return new Stat(size, header("ETag") + header("Last-Modified"), modifiedMs);
+        return new Stat(
+                size,
+                header("ETag") + header("Last-Modified"),
+                dateMs("Last-Modified").orElse(0L));
     }
 
     /** At least so many bytes are to come, which sets the pace of an answer that has no length. Call before {@link #body}. */
@@ -109,6 +137,7 @@ final class Answer implements AutoCloseable {
 
     /** Call it once. Its type is not looked at: scripts send video, playlists and keys as text/html. */
     InputStream body(FileRole role) throws IOException {
+        checkFraming();
         watch(1);
         InputStream body = new BufferedInputStream(
                 switch (encoding()) {
@@ -133,6 +162,30 @@ final class Answer implements AutoCloseable {
                 var _ = body.read(); // Once its end has been seen, the connection can be used again.
             }
         }
+    }
+
+    /** The JDK's client goes by the first length if there is one, and decodes no coding but a lone "chunked" (RFC 9112, 6.3). */
+    private void checkFraming() throws Refused {
+        String coding = transferCoding();
+        if (!coding.matches("|chunked")) {
+            throw new Refused("its Transfer-Encoding is not plain chunks; have the server send those, or a length", 0);
+        }
+        if (Set.copyOf(response.headers().allValues("Content-Length")).size() > (coding.isEmpty() ? 1 : 0)) {
+            throw new Refused(
+                    "its answer has a Content-Length beside chunks or another length; have the server send only one",
+                    0);
+        }
+    }
+
+    private String transferCoding() {
+        return String.join(",", response.headers().allValues("Transfer-Encoding"))
+                .toLowerCase(Locale.ROOT)
+                .replaceFirst("^identity$", "");
+    }
+
+    private Optional<Long> dateMs(String name) {
+        return Optional.ofNullable(DateFormatter.parseHttpDate(header(name)))
+                .map(date -> date.toInstant().toEpochMilli());
     }
 
     private boolean isAccepted(InputStream body, FileRole role) throws IOException {

@@ -151,7 +151,9 @@ public final class HttpSource {
             try (Answer answer = client.get(url, "bytes=0-" + (Format.HEAD_BYTES - 1), false)) {
                 if (answer.status() != UNSATISFIABLE
                         && !answer.isCompressed()
-                        && answer.extent().size() >= 0) {
+                        && answer.extent().size() >= 0
+                        // Those may be the range and not the file.
+                        && !(answer.status() == 200 && answer.extent().size() == Format.HEAD_BYTES)) {
                     byte[] first = answer.body(role).readNBytes(Format.HEAD_BYTES);
                     return new Body(
                             answer.url(), first, answer.stat(answer.extent().size()));
@@ -274,6 +276,9 @@ public final class HttpSource {
         }
         if (sent.end() < 0 && at + length == size && body.readNBytes(1).length > 0) {
             throw changed();
+        }
+        if (at + length == sent.end() && body.readNBytes(1).length > 0) {
+            throw Answer.longerThanItsRange();
         }
         into.put(part);
     }

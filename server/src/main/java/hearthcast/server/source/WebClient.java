@@ -19,7 +19,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -139,9 +138,8 @@ final class WebClient {
 
     private static IOException failure(Answer answer) {
         String message = "HTTP status " + answer.status();
-        String wait = answer.header("Retry-After");
         return answer.status() >= 500 || TRY_LATER.contains(answer.status())
-                ? new Busy(message, Duration.ofSeconds(wait.matches("[0-9]{1,9}") ? Long.parseLong(wait) : 0))
+                ? new Busy(message, answer.retryAfter())
                 : new Refused(message, answer.status());
     }
 

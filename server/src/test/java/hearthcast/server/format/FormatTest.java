@@ -127,6 +127,20 @@ class FormatTest {
     }
 
     @Test
+    void aKeyFitsSubtitlesOfAnyLengthAndScript() {
+        for (int length = 0; length < 400; length++) {
+            for (String letter : List.of("я", "語")) {
+                String text = "WEBVTT\n\n00:01.000 --> 00:02.000\n" + letter.repeat(length / 2) + ".".repeat(length % 2)
+                        + "\n";
+
+                assertThat(Aes128.tryKey(KEY, BigInteger.ONE, Samples.encrypted(text.getBytes(UTF_8), KEY, 1), true))
+                        .as(text)
+                        .isEqualTo(Proof.FITS);
+            }
+        }
+    }
+
+    @Test
     void timestampsAreComparedAcrossTheirWrap() {
         long lastMs = (1L << 33) / 90 - 10;
 
