@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -77,12 +78,12 @@ public final class OwnAddresses implements Supplier<List<Long>> {
         return !(host instanceof Inet4Address) && (host.getAddress()[0] & 0xe0) == 0x20;
     }
 
-    /** Looks the route up, and sends nothing. */
+    /** Looks the route up, and sends nothing. A host without IPv6 has no route to such an address. */
     private static Optional<InetAddress> sourceFor(long target) {
         try (DatagramChannel probe = DatagramChannel.open()) {
             probe.connect(Addresses.toSocket(target));
             return Optional.of(((InetSocketAddress) probe.getLocalAddress()).getAddress());
-        } catch (IOException noRoute) {
+        } catch (IOException | UnsupportedAddressTypeException noRoute) {
             return Optional.empty();
         }
     }
