@@ -182,7 +182,8 @@ class ReleaseTest {
     @Test
     @Order(7)
     void theBoxArchiveJoinsTheDemoAndPlays() throws Exception {
-        Path data = root.resolve("box-data");
+        // A checkout's build keeps jars under this name.
+        Path data = Files.createDirectory(box.resolve("box"));
         Path log = root.resolve("box.log");
         Process process = new ProcessBuilder(
                         box.resolve("hearthcast").toString(),
@@ -268,6 +269,17 @@ class ReleaseTest {
         assertThat(built.status()).as(built.out()).isZero();
         assertThat(application.resolve("target/classes/hearthcast/client/example/SaveTrack.class"))
                 .exists();
+    }
+
+    @Test
+    @Order(10)
+    void aFolderThatJavaCannotRunFromIsRefusedByName() throws Exception {
+        Path moved = Files.move(box, root.resolve("06:00"));
+
+        Program version = Program.run(moved.resolve("hearthcast").toString(), "--version");
+
+        assertThat(version.status()).isEqualTo(2);
+        assertThat(version.err()).contains("colon", "06:00").hasLineCount(1);
     }
 
     private static <T> T await(Path file, Class<T> type, Process writer, Path log) throws InterruptedException {
