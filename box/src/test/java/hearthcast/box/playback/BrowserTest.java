@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,7 @@ class BrowserTest {
     final MemoryCluster cluster = new MemoryCluster();
 
     @Test
+    @Tag("real-time")
     void stepsDownInAShortageAndBackUpWithoutStallingThenSeeks() throws Exception {
         removeAutomaticStream(publishLadder(""));
 
@@ -50,6 +52,7 @@ class BrowserTest {
     }
 
     @Test
+    @Tag("real-time")
     void doesSoOnAnAutomaticStreamToo() throws Exception {
         publishLadder("-s:v:1 128x72 -s:v:2 96x54");
 

@@ -2,6 +2,7 @@ package hearthcast.lab.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
@@ -175,13 +177,44 @@ class InForceTest {
     void aPurgeThatIsKilledWhileItWaitsCanBeRepeated() throws Exception {
         cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "killed"));
         Path note = dir.path().resolve("purge-" + Sha256.hex("killed".getBytes(UTF_8)) + ".unfinished");
-        CompletableFuture<Program> waiting = CompletableFuture.supplyAsync(() -> run("purge --title killed"));
-        TestCluster.eventually("its note", () -> Files.exists(note));
+        FutureTask<Program> repeat = new FutureTask<>(() -> {
+            assertThat(note).exists();
+            return run("purge --title killed");
+        });
+        // Only commands ask a ledger for its status. One that waits for the answer has left just what a kill would.
+        AdminServer ledger =
+                running.add(AdminServer.start(dir, dir.spec().ledgers().getFirst()));
+        ledger.metrics().gauge("directory_version", "Holds the first command until it has been repeated.", () -> {
+            repeat.run(); // Only the first call does anything.
+            return (double) assertDoesNotThrow(() -> cluster.control().listing().version());
+        });
+        ledger.ready();
 
-        // One that still waits has left just what one that is killed has.
-        assertThat(waiting).isNotDone();
         assertThat(run("purge --title killed").status()).isOne();
-        assertThat(waiting.get().status()).isOne();
+        assertThat(repeat.get().status()).isOne();
+    }
+
+    @Test
+    void anUnpublishFailsAndNamesASchedulerWhoseHomesHaveNotHeard() throws IOException {
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "unheard"));
+        standInForAScheduler(0, 0);
+
+        Program unpublish = run("unpublish --title unheard");
+
+        assertThat(unpublish.status()).isOne();
+        assertThat(unpublish.out()).isEmpty();
+        assertThat(unpublish.err()).contains("homes of scheduler-south-0");
+    }
+
+    @Test
+    void anUnpublishTellsOfHomesThatFellSilentBeforeTheyConfirmed() throws IOException {
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "missed"));
+        standInForAScheduler(Long.MAX_VALUE, Long.MAX_VALUE);
+
+        Program unpublish = run("unpublish --title missed");
+
+        assertThat(unpublish.status()).isZero();
+        assertThat(unpublish.err()).contains("homes of scheduler-south-0 fell silent");
     }
 
     @Test
@@ -342,6 +375,16 @@ class InForceTest {
                 running.add(cluster.follow(server));
             }
         }
+    }
+
+    private void standInForAScheduler(long atWatchers, long missed) throws IOException {
+        Server scheduler = dir.spec().regions().getLast().schedulers().getFirst();
+        AdminServer admin = running.add(AdminServer.start(dir, scheduler));
+        admin.metrics().gauge("directory_version", "Control's.", () ->
+                (double) assertDoesNotThrow(() -> cluster.control().listing().version()));
+        admin.metrics().gauge("directory_version_at_watchers", "Stuck.", () -> (double) atWatchers);
+        admin.metrics().gauge("directory_version_missed", "Stuck.", () -> (double) missed);
+        admin.ready();
     }
 
     private Program run(String line) {

@@ -1,6 +1,5 @@
 package hearthcast.lab.demo;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.Browser;
@@ -8,6 +7,7 @@ import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.lab.demo.DemoInfo.Member;
+import hearthcast.server.control.BusyFolder;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,13 +93,14 @@ class DemoTest {
                 .hasValue("central");
         assertThat(Ffmpeg.frames(scratch, demo.url("locked/index.m3u8")))
                 .isEqualTo(Ffmpeg.frames(scratch, "index.m3u8"));
-        try (Stream<Path> files = Files.walk(root.resolve("demo/data"))) {
-            for (Path file : files.filter(path -> path.toString().contains("/box-") && Files.isRegularFile(path))
-                    .toList()) {
-                assertThat(Files.readString(file, ISO_8859_1).contains(key))
-                        .as("%s has the key", file)
-                        .isFalse();
+        try (var boxes = Files.newDirectoryStream(root.resolve("demo/data"), "box-*")) {
+            Map<Path, String> files = new HashMap<>();
+            for (Path box : boxes) {
+                files.putAll(BusyFolder.read(box));
             }
+            assertThat(files.keySet())
+                    .isNotEmpty()
+                    .noneMatch(file -> files.get(file).contains(key));
         }
 
         demo.succeed("unpublish", "--title", "locked");

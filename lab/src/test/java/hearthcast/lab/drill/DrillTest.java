@@ -46,7 +46,7 @@ class DrillTest {
         assertThat(report.get("requests").asInt()).isEqualTo(900 * 32 / 4);
         assertThat(report.get("refused_per_100k").asDouble()
                         + report.get("downgraded_per_100k").asDouble())
-                .as("%s", output)
+                .as(this::figures)
                 .isLessThanOrEqualTo(1_000);
         assertThat(rows("faults")).anyMatch(row -> row.contains("scheduler-")).anyMatch(row -> row.contains("ledger-"));
         assertThat(rows("ledger")).hasSizeGreaterThan(500);
@@ -69,7 +69,7 @@ class DrillTest {
         JsonNode report = Json.MAPPER.readTree(folder.resolve("out/report.json"));
         assertThat(report.get("requests").asInt()).isEqualTo(1_600 * 20 / 4);
         assertThat(report.get("central_played_share").asDouble()).isGreaterThan(0.9);
-        assertThat(report.get("refused_per_100k").asDouble()).as("%s", output).isLessThanOrEqualTo(1_000);
+        assertThat(report.get("refused_per_100k").asDouble()).as(this::figures).isLessThanOrEqualTo(1_000);
     }
 
     /** It is asked for several times what it can send. One that goes on admitting takes up 20 tickets for each segment played. */
@@ -87,11 +87,11 @@ class DrillTest {
                 * (1 - report.get("refused_per_100k").asDouble() / 100_000);
         assertThat(originCount("origin_leases_shed")).isPositive();
         // Its writes allow about a fifth to play. One that sheds nearly all would keep the ratio below too.
-        assertThat(report.get("refused_per_100k").asDouble()).as("%s", output).isLessThanOrEqualTo(95_000);
+        assertThat(report.get("refused_per_100k").asDouble()).as(this::figures).isLessThanOrEqualTo(95_000);
         assertThat(played * report.get("central_played_share").asDouble())
                 .as("segments played from the origin, and not from the boxes that are left")
                 .isGreaterThan(150);
-        assertThat(originCount("origin_uploads")).as("%s", output).isLessThan(5 * played);
+        assertThat(originCount("origin_uploads")).as(this::figures).isLessThan(5 * played);
     }
 
     @ParameterizedTest
@@ -119,6 +119,12 @@ class DrillTest {
 
         assertThat(drill()).isEqualTo(2);
         assertThat(notes).hasContent("mine");
+    }
+
+    /** The promises hold under any load, but these figures only if the drill had the machine to itself. */
+    private String figures() {
+        JsonNode load = Json.MAPPER.readTree(folder.resolve("out/load.json"));
+        return (load.get("saturated").asBoolean() ? "THE MACHINE WAS SATURATED. " : "") + output;
     }
 
     private double originCount(String name) {

@@ -127,9 +127,7 @@ public final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            control.awaitPlayers(control.unpublish(title));
-            say("Unpublished " + title + ".");
-            return DONE;
+            return spreadToPlayers(control, control.unpublish(title), "Unpublished " + title + ".");
         }
     }
 
@@ -149,8 +147,7 @@ public final class CatalogCommands {
             Path note = cluster.path().resolve("purge-" + Sha256.hex(title.getBytes(UTF_8)) + ".unfinished");
             long version = Files.exists(note) ? control.purgeAgain(title) : control.purge(title);
             update(note, INCOMPLETE);
-            control.awaitPlayers(version);
-            int status = spread(
+            int status = spreadToPlayers(
                     control,
                     version,
                     "Purged " + title + ". Origins and boxes that are offline delete it when they return.");

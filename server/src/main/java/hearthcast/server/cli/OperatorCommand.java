@@ -4,6 +4,7 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.server.control.ControlClient;
+import hearthcast.server.control.HomeRollout;
 import hearthcast.server.control.Rollout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +74,20 @@ abstract class OperatorCommand implements Callable<Integer> {
             say(change);
         }
         return status;
+    }
+
+    /** The same for a change that players notice. It is not made until the homes that are told of changes act on it. */
+    final int spreadToPlayers(ControlClient control, long version, String change) throws IOException {
+        HomeRollout homes = control.awaitPlayers(version);
+        if (!homes.bereft().isEmpty()) {
+            warn("homes of " + names(homes.bereft())
+                    + " fell silent before they confirmed the change; they follow it when they are in touch again");
+        }
+        if (homes.behind().isEmpty()) {
+            return spread(control, version, change);
+        }
+        warn("the change is stored, but homes of " + names(homes.behind()) + " do not act on it yet");
+        return INCOMPLETE;
     }
 
     private int confirm(ControlClient control, long version) throws IOException {

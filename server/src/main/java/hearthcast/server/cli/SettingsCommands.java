@@ -275,7 +275,7 @@ public final class SettingsCommands {
                 throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
             }
             if (fallback != null || sharePercent != null) {
-                control.awaitPlayers(control.newestChange());
+                return spreadToPlayers(control, control.newestChange(), changes.toString());
             }
             return spread(control, control.newestChange(), changes.toString());
         }

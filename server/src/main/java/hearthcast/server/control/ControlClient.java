@@ -10,7 +10,6 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.DirectoryFetcher;
-import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
@@ -18,7 +17,6 @@ import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Key;
-import hearthcast.server.directory.DirectorySupply;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -318,23 +316,12 @@ public final class ControlClient implements AutoCloseable {
      * said that it acts on this one. In a small fleet those are all. Others learn of a new name when it is asked for, and of
      * other changes at their next poll, which is given the time that it takes at the least.
      */
-    public void awaitPlayers(long version) throws IOException {
-        List<Server> behind = new ArrayList<>(listing().settings().spec().servers());
-        behind.removeAll(
-                Rollout.await(client, behind, version, Duration.ofSeconds(3)).silent());
-        behind.removeIf(server -> server.role() != Role.SCHEDULER);
-        long untilNs = System.nanoTime() + WATCHERS_PATIENCE.toNanos();
-        for (Duration pause = Duration.ofMillis(DirectoryOffer.MIN_POLL_MS * 3 / 2);
-                !behind.isEmpty() && System.nanoTime() - untilNs < 0;
-                pause = PAUSE) {
-            Pause.of(pause);
-            behind = ServerSurvey.of(client, behind, CALL_TIMEOUT).answers().entrySet().stream()
-                    .filter(answer -> answer.getValue().sum(Rollout.VERSION) >= (double) version
-                            && answer.getValue().has(DirectorySupply.VERSION_AT_WATCHERS)
-                            && answer.getValue().sum(DirectorySupply.VERSION_AT_WATCHERS) < (double) version)
-                    .map(Map.Entry::getKey)
-                    .toList();
-        }
+    public HomeRollout awaitPlayers(long version) throws IOException {
+        List<Server> servers = new ArrayList<>(listing().settings().spec().servers());
+        servers.removeAll(
+                Rollout.await(client, servers, version, Duration.ofSeconds(3)).silent());
+        servers.removeIf(server -> server.role() != Role.SCHEDULER);
+        return HomeRollout.await(client, servers, version, WATCHERS_PATIENCE);
     }
 
     @Override

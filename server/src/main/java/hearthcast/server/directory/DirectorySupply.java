@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class DirectorySupply {
     /** A scheduler's gauge: every home that it tells of changes acts on those up to this version. */
     public static final String VERSION_AT_WATCHERS = "directory_version_at_watchers";
+
+    /** A scheduler's gauge: the newest version that such a home had yet to confirm when it fell silent. */
+    public static final String VERSION_MISSED = "directory_version_missed";
 
     /** Homes are told to come back this far apart, which holds the polls of up to 60,000 to 200 a second. */
     private static final long POLL_SPACING_MS = 5;
@@ -67,18 +69,17 @@ public final class DirectorySupply {
 
     /** Control's own. Callers are turned away while {@code isCurrent} is false. */
     public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent) {
-        this(trust, isCurrent, () -> 0, listing -> listing.settings().cap().ofControlReplica(), _ -> {});
+        this(trust, isCurrent, () -> 0, listing -> listing.settings().cap().ofControlReplica(), new Outlet(_ -> {}));
     }
 
-    /** {@code meter} is told of all bytes for homes before they are sent. */
     DirectorySupply(
             TrustStore trust,
             BooleanSupplier isCurrent,
             LongSupplier uncheckedMs,
             ToLongFunction<Listing> share,
-            LongConsumer meter) {
+            Outlet outlet) {
         this.share = share;
-        outlet = new Outlet(meter);
+        this.outlet = outlet;
         this.trust = trust;
         this.isCurrent = isCurrent;
         this.uncheckedMs = uncheckedMs;
@@ -177,6 +178,8 @@ public final class DirectorySupply {
         });
         metrics.gauge(VERSION_AT_WATCHERS, "The version that has reached all homes that are told of changes.", () ->
                 (double) watchers.versionAtAll());
+        metrics.gauge(VERSION_MISSED, "The newest version that such a home lacked when it fell silent.", () ->
+                (double) watchers.versionMissed());
         hearsAllSchedulers = hearsAll;
     }
 

@@ -110,7 +110,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         super(AdminClient.server(cluster), cluster.trust(), dataDir);
         this.configured = cluster.spec();
         this.me = me;
-        this.supply = new DirectorySupply(trust, () -> true, this::uncheckedMs, this::schedulersShare, meter);
+        this.supply =
+                new DirectorySupply(trust, () -> true, this::uncheckedMs, this::schedulersShare, new Outlet(meter));
         this.homes = homes;
         this.witnesses = new Witnesses(client, threads);
         this.startedEmpty = current() == null;

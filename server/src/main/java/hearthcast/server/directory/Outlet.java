@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class Outlet {
     private static final double BURST_SHARE = 0.2;
 
     /** A home waits 4 s for a reply, and within that its HTTP client asks a second time if it is hung up on. */
-    private static final Duration LONGEST_WAIT = Duration.ofMillis(1_500);
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(1_200);
 
     /** A home that is refused has other servers to try, so it is not kept waiting to hear that. */
     private static final Duration LONGEST_REFUSAL_WAIT = Duration.ofMillis(200);
@@ -76,10 +77,11 @@ final class Outlet {
         long servedBytes;
     }
 
+    private final LongSupplier clockUs;
     private final LongConsumer meter;
     private final ReentrantLock lock = new ReentrantLock();
     private final Map<Lane, Queue> queues = new EnumMap<>(Lane.class);
-    private final TokenBucket bucket = new TokenBucket(nowUs());
+    private final TokenBucket bucket;
     private final AtomicLong admitted = new AtomicLong();
     private final LongAdder sentBytes = new LongAdder();
     private final LongAdder refused = new LongAdder();
@@ -91,6 +93,13 @@ final class Outlet {
 
     /** {@code meter} is told of all bytes before they are sent, by one thread at a time. */
     Outlet(LongConsumer meter) {
+        this(() -> TimeUnit.NANOSECONDS.toMicros(System.nanoTime()), meter);
+    }
+
+    /** Bytes count as sent at the clock's last reading before {@code meter} is told of them. */
+    Outlet(LongSupplier clockUs, LongConsumer meter) {
+        this.clockUs = clockUs;
+        bucket = new TokenBucket(clockUs.getAsLong());
         this.meter = meter;
         for (Lane lane : Lane.values()) {
             queues.put(lane, new Queue());
@@ -244,7 +253,7 @@ final class Outlet {
     }
 
     private void fill() {
-        bucket.fill(rate(), (double) burst(), nowUs());
+        bucket.fill(rate(), (double) burst(), clockUs.getAsLong());
     }
 
     /** The least shares give more to the burst, so that a reply's headers fit it. */
@@ -258,9 +267,5 @@ final class Outlet {
 
     private Queue queue(Lane lane) {
         return queues.computeIfAbsent(lane, _ -> new Queue());
-    }
-
-    private static long nowUs() {
-        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
     }
 }

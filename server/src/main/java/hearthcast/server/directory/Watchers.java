@@ -29,6 +29,7 @@ final class Watchers {
     private final Map<Long, Watcher> byName = new HashMap<>();
     private long version;
     private long newsIn;
+    private long missed;
 
     Watchers(LongSupplier clockMs) {
         this.clockMs = clockMs;
@@ -94,8 +95,17 @@ final class Watchers {
                 .orElse(version);
     }
 
+    /** The newest news that a watcher had yet to confirm when it was taken for gone, or 0. */
+    synchronized long versionMissed() {
+        forgetGone();
+        return missed;
+    }
+
     private void forgetGone() {
         long nowMs = clockMs.getAsLong();
+        if (byName.values().stream().anyMatch(watcher -> watcher.goneAtMs <= nowMs && watcher.version < newsIn)) {
+            missed = newsIn;
+        }
         byName.values().removeIf(watcher -> watcher.goneAtMs <= nowMs);
     }
 }

@@ -48,11 +48,12 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("real-time")
 class DirectoryUnderCapTest {
     private static final int PAGES = 40;
-    private static final long SECOND_NS = 1_000_000_000;
+    private static final long SECOND_US = 1_000_000;
 
     private final ClusterSpec spec = TestCluster.builder().build();
     private final NavigableMap<Long, Long> metered = new ConcurrentSkipListMap<>();
     private volatile long share = 100_000_000;
+    private volatile long lastReadUs;
 
     @TempDir
     Path temp;
@@ -70,9 +71,14 @@ class DirectoryUnderCapTest {
                 () -> true,
                 () -> 0,
                 _ -> share,
-                bytes -> metered.merge(System.nanoTime(), bytes, Long::sum));
+                new Outlet(this::readClockUs, bytes -> metered.merge(lastReadUs, bytes, Long::sum)));
         listen();
         uri = cluster.join().regions().getFirst().getFirst();
+    }
+
+    private long readClockUs() {
+        lastReadUs = System.nanoTime() / 1_000;
+        return lastReadUs;
     }
 
     private void listen() throws IOException {
@@ -101,7 +107,7 @@ class DirectoryUnderCapTest {
         assertThat(crowd.refusals.sum()).isPositive();
         assertThat(sum(metered)).isGreaterThan(crowd.bytes.sum());
         assertThat(metered.keySet().stream()
-                        .mapToLong(atNs -> sum(metered.subMap(atNs, atNs + SECOND_NS)))
+                        .mapToLong(atUs -> sum(metered.subMap(atUs, atUs + SECOND_US)))
                         .max()
                         .orElseThrow())
                 .isBetween(share * 3 / 4, share);
@@ -221,7 +227,11 @@ class DirectoryUnderCapTest {
             try {
                 bytes.add(client.send(uri.resolve(path), "GET", new byte[0], 1 << 20).length);
             } catch (IOException e) {
-                (e instanceof HttpTimeoutException ? timeouts : refusals).increment();
+                if (e instanceof HttpTimeoutException) {
+                    timeouts.increment();
+                } else if (!threads.isShutdown()) {
+                    refusals.increment();
+                }
             }
         }
 

@@ -37,9 +37,11 @@ class WatchersTest {
         assertThat(watchers.admit(7, 1)).isTrue();
         assertThat(watchers.admit(8, 1)).isFalse();
         assertThat(watchers.versionAtAll()).isZero();
+        assertThat(watchers.versionMissed()).isZero();
 
         nowMs = Watchers.GRACE_MS;
 
+        assertThat(watchers.versionMissed()).isEqualTo(1);
         assertThat(watchers.versionAtAll()).isEqualTo(1);
         assertThat(watchers.admit(8, 1)).isTrue();
     }

@@ -1,0 +1,15 @@
+# Tests that could fail by chance
+
+A model read the tests of 0.5.0, and listed seven. No limit, workload or seed was changed.
+
+| | Test | Cause | Change |
+|---|---|---|---|
+| T1, K144 | `InForceTest.aPurgeThatIsKilled...` | It looked for a note every 20 ms, and then required the command to be running still | A stand-in ledger repeats the command from inside its answer to the first |
+| T2, K146 | `DrillTest` | Its figures need the whole machine | A miss now says if the machine was saturated. It fails all the same. |
+| T3 | Two of `BrowserTest` | Chromium might not stall, beside tests that fill every core | They are tagged `real-time` |
+| T4 | `DirectoryUnderCapTest` | A reply could wait 3.4 s of a home's 4; the test read its clock later than the limiter | The longest wait is 2.8 s, and seconds are judged by the limiter's own readings |
+| T5 | `DemoTest`, after `unpublish` | [The product](bugs/unpublish_passes_before_homes_hear.md) | |
+| T6, K150 | `PlacementBenchTest` | `wrong_pair` came only with [unreleased work](unreleased-work.md). An order that is 1 s late counts as `wrong_segment`. | None: it is tagged `real-time`, and a second's delay on loopback takes a stalled machine |
+| T7 | `DemoTest`, the boxes' disks | A file was renamed between being listed and being read | `BusyFolder` begins again, so it skips none |
+
+With T4 went T21: that test counted its own interrupted calls as refusals, and now counts only those from before it closes.
