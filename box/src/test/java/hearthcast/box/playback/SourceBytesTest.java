@@ -425,6 +425,20 @@ class SourceBytesTest extends PackageStage {
     }
 
     @Test
+    void aPeriodKeepsItsOwnSegmentsIfItsLinkIsLeftOut() throws Exception {
+        String period = """
+                <Period duration="PT2S" %s><AdaptationSet mimeType="video/mp4"><Representation id="v">
+                <SegmentTemplate duration="2" startNumber="%d" media="$Number$.m4s"/></Representation></AdaptationSet></Period>""";
+        String mpd = "<MPD>" + period.formatted("", 1) + period.formatted("xlink:href='https://ads.invalid/1'", 2)
+                + "</MPD>";
+        cdn.script = ask -> ok(ask.name().equals("m.mpd") ? mpd : media(ask.name()));
+        Title title = publish(new Edition(new Input(List.of(cdn.url("/m.mpd").toString()), cdn.access())));
+
+        assertThat(inOrder(title, 2)).containsExactly(media("1.m4s"), media("2.m4s"));
+        assertThat(cluster.text("show/m.mpd")).doesNotContain("href");
+    }
+
+    @Test
     void anMpdMayHaveManySignedUrls() throws Exception {
         write("a.m4s", "video");
         String segment = "<SegmentURL media=\"a.m4s?" + "p=1&amp;".repeat(101) + "\"/>";

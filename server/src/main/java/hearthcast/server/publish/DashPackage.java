@@ -103,7 +103,8 @@ final class DashPackage {
         if (renamed) {
             readdress();
         }
-        boolean isEnded = mpd.isEnded();
+        boolean isEnded =
+                !mpd.isDynamic() || (!mpd.promisesUpdates() && mpd.root().hasAttribute("mediaPresentationDuration"));
         if (!isEnded && segments > 0) {
             notices.add(mpd.path() + " is dynamic. It is published as it stands; --live would follow it.");
             Mpd.makeStatic(mpd.root(), endMs); // It would age until players found nothing in it.

@@ -2,6 +2,7 @@ package hearthcast.server.publish;
 
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.source.Urls;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a live MPD, and writes the one that players get. */
 final class LiveDash implements LiveManifest {
+    /** After an outage, segments are asked for again within this. */
+    private static final long CATCH_UP_MS = 15_000;
+
     private record OldCopy(long writtenMs, long readMs) {}
 
     private final LiveTitle title;
@@ -22,13 +26,16 @@ final class LiveDash implements LiveManifest {
     private final LiveTimeline timeline;
     private final LiveLanes lanes;
     private final LiveIntake intake;
+    private final SourceClock clock;
     private @Nullable Mpd source;
+    private boolean isEnded;
 
     /** The first of those in a row that were dated before {@link #source}. */
     private @Nullable OldCopy oldCopy;
 
     private long edgeMs = NEVER;
     private long sightedMs = NEVER;
+    private long downMs = NEVER;
     private boolean toldOfLocation;
 
     /** Where the manifest last had news, on its timeline. */
@@ -43,6 +50,7 @@ final class LiveDash implements LiveManifest {
         this.timeline = new LiveTimeline(players, title.calendar);
         this.lanes = new LiveLanes(title, file.file().path());
         this.intake = new LiveIntake(title, timeline, players, lanes);
+        this.clock = new SourceClock(title);
     }
 
     @Override
@@ -56,7 +64,14 @@ final class LiveDash implements LiveManifest {
         }
         if (indexed.cut(mpd, nowMs)) {
             timeline.onListed(mpd, nowMs);
-            intake.onListed(mpd);
+            intake.onListed(mpd, nowMs);
+        }
+        if (timeline.edge().isClocked() && clock.read(mpd, segmentMs(), nowMs)) {
+            timeline.setClock(clock.aheadMs());
+        }
+        isEnded = hasEnded(mpd, nowMs);
+        if (isEnded && !wasEnded) {
+            intake.onListed(mpd, nowMs);
         }
         long listedMs = timeline.edge().listedMs(nowMs);
         sightedMs = edgeMs != NEVER && edgeMs != listedMs ? nowMs : sightedMs;
@@ -90,9 +105,8 @@ final class LiveDash implements LiveManifest {
     /** Where only the clock lists segments, those up to the players' last are passed over whoever made them. */
     @Override
     public boolean continuesAdopted() {
-        Mpd mpd = source;
         return timeline.continuesAdopted()
-                || (mpd != null && !mpd.isEnded() && timeline.edge().isClocked());
+                || (source != null && !isEnded && timeline.edge().isClocked());
     }
 
     @Override
@@ -119,7 +133,7 @@ final class LiveDash implements LiveManifest {
 
     @Override
     public boolean isEnded() {
-        return source != null && source.isEnded();
+        return isEnded;
     }
 
     @Override
@@ -150,6 +164,17 @@ final class LiveDash implements LiveManifest {
                 timeline.leap(from.leap());
             }
         }
+    }
+
+    /** A source that is down when its stated end comes is waited for, while it may have the last segments or a later end. */
+    private boolean hasEnded(Mpd mpd, long nowMs) {
+        LiveEdge edge = timeline.edge();
+        boolean isDown = file.problem() instanceof UncheckedIOException;
+        downMs = isDown ? nowMs : downMs;
+        boolean isAwaited = mpd.isDynamic()
+                && (intake.hasUntaken() ? downMs > nowMs - CATCH_UP_MS : isDown && !isEnded)
+                && edge.presentMs(nowMs) - edge.endMs() < timeline.depthMs(mpd);
+        return edge.isOver(mpd, nowMs) && !isAwaited;
     }
 
     /** False for a cache's old copy. Those that go on being written, with no newer one between them, come from a slower clock. */
@@ -188,7 +213,7 @@ final class LiveDash implements LiveManifest {
             mpd.root().setAttribute("timeShiftBufferDepth", source.root().getAttribute("timeShiftBufferDepth"));
         }
         source = mpd;
-        intake.onListed(mpd);
+        intake.onListed(mpd, nowMs);
         follow(mpd.location());
         return true;
     }

@@ -33,6 +33,14 @@ final class LiveEdge {
     private boolean isClocked;
     private long startMs = Mpd.UNKNOWN;
 
+    /** How far the source's clock is ahead of the calendar. */
+    private long aheadMs;
+
+    private long endMs = Mpd.ENDLESS;
+
+    /** How often that has moved on. Some packagers state how far they have got, which is no end. */
+    private int postponements;
+
     private boolean isObserved;
 
     /** What turns the publisher's clock into the present, once that has been observed. */
@@ -58,9 +66,31 @@ final class LiveEdge {
         observedMs += movedMs;
     }
 
-    /** The present by the calendar. */
+    /** When the timeline starts by the publisher's calendar. */
+    long ownStartMs() {
+        return startMs - aheadMs;
+    }
+
+    void setClock(long sourceAheadMs) {
+        aheadMs = sourceAheadMs;
+    }
+
+    /** The present by the source's calendar. */
     long elapsedMs() {
-        return calendar.millis() - startMs;
+        return calendar.millis() - ownStartMs();
+    }
+
+    /** See {@link Mpd#endMs}. */
+    long endMs() {
+        return endMs;
+    }
+
+    /** Whether the manifest that was listed last is static, or the present has reached the end that it states. */
+    boolean isOver(Mpd mpd, long nowMs) {
+        return !mpd.isDynamic()
+                || (mpd.promisesUpdates()
+                        ? postponements < 2 && presentMs(nowMs) >= endMs
+                        : Math.max(presentMs(nowMs), elapsedMs()) >= endMs);
     }
 
     long presentMs(long nowMs) {
@@ -84,6 +114,9 @@ final class LiveEdge {
     void onListed(Mpd mpd, Function<Period, SourcePeriod> sources, int segmentMs, long nowMs) {
         isClocked = mpd.timed().stream().anyMatch(Representation::isOpenEnded);
         isObserved &= !isClocked;
+        long statedMs = mpd.endMs();
+        postponements += statedMs > endMs ? 1 : 0;
+        endMs = statedMs;
         List<End> listed = new ArrayList<>();
         for (Representation one : mpd.paced()) {
             List<Slot> slots = one.isOpenEnded() ? List.of() : one.liveSlots(Long.MIN_VALUE, 0);
@@ -110,7 +143,7 @@ final class LiveEdge {
         }
         for (End end : ends) {
             end.source.listedUntil.put(end.one.key(), end.slot.end());
-            end.source.isAnnounced &= !end.hasGrown && !mpd.isEnded();
+            end.source.isAnnounced &= !end.hasGrown && !isOver(mpd, nowMs);
         }
         if (!isObserved && ends.stream().noneMatch(end -> end.source.isAnnounced)) {
             // While timestamps wrap, the representations that have yet to do so are far ahead of the others.

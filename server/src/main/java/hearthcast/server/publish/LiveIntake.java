@@ -59,9 +59,9 @@ final class LiveIntake {
         this.lanes = lanes;
     }
 
-    void onListed(Mpd mpd) {
+    void onListed(Mpd mpd, long nowMs) {
         isPending = true;
-        if (mpd.isEnded()) {
+        if (timeline.edge().isOver(mpd, nowMs)) {
             ending.addAll(lanes.all());
         }
     }
@@ -108,7 +108,7 @@ final class LiveIntake {
             }
         }
         hauls.addAll(rounds.await(lanes.all().size() == 1, nowMs));
-        if (!mpd.isEnded()
+        if (!timeline.edge().isOver(mpd, nowMs)
                 && hauls.stream().flatMap(haul -> haul.reads().stream()).anyMatch(this::hasRestarted)) {
             title.notices.accept(mpd.path() + " has a new initialisation segment; players will see a new period");
             timeline.startRun(mpd, nowMs);

@@ -31,6 +31,8 @@ final class LiveTimeline {
     /** How far back segments are looked for if only the clock numbers them and the manifest names no depth. */
     private static final long BACKLOG_MS = 3_600_000;
 
+    private static final int LEAST_DEPTH_SEGMENTS = 4;
+
     private final PlayersMpd players;
     private final InstantSource calendar;
     private final LiveEdge edge;
@@ -103,7 +105,8 @@ final class LiveTimeline {
         Series series = source == null || source.carrier == null ? null : source.carrier.series.get(one.key());
         if (series == null
                 || one.isOpenEnded()
-                || mpd.isEnded()
+                || !mpd.isDynamic()
+                || mpd.endMs() <= reachedMs - shiftMs
                 || Math.abs(mpd.startMs() - edge.startMs()) > SAME_START_MS) {
             return false;
         }
@@ -124,7 +127,7 @@ final class LiveTimeline {
     boolean carryOn(Mpd mpd, long nowMs) {
         if (keepsTimeline(mpd)) {
             onListed(mpd, nowMs);
-            if (!isRewound(mpd) && (mpd.isEnded() || !edge.hasJumped(players.segmentMs(), nowMs))) {
+            if (!isRewound(mpd) && (edge.isOver(mpd, nowMs) || !edge.hasJumped(players.segmentMs(), nowMs))) {
                 return true;
             }
         }
@@ -141,13 +144,13 @@ final class LiveTimeline {
         onListed(mpd, nowMs);
         isSplicing = !players.periods().isEmpty();
         if (!isSplicing) {
-            players.startAt(edge.startMs());
+            players.startAt(edge.ownStartMs());
             shiftMs = 0;
             floorMs = NO_TIME;
         } else {
             long edgeMs = edge.listedMs(nowMs);
             splicedMs = players.endMs();
-            shiftMs = edge.startMs() - players.startMs();
+            shiftMs = edge.ownStartMs() - players.startMs();
             long freshMs = Math.max(splicedMs + players.segmentMs(), calendar.millis() - players.startMs());
             boolean isAstray =
                     edgeMs + shiftMs < splicedMs - players.segmentMs() || edgeMs + shiftMs > freshMs + LiveEdge.FAR_MS;
@@ -183,11 +186,26 @@ final class LiveTimeline {
         edge.onListed(mpd, this::sourceOf, players.segmentMs(), nowMs);
     }
 
+    /** What was skipped by the wrong clock is not lost. Players have their timeline by the publisher's. */
+    void setClock(long aheadMs) {
+        edge.setClock(aheadMs);
+        if (players.periods().isEmpty()) {
+            players.startAt(edge.ownStartMs());
+        } else if (isSplicing) {
+            shiftMs = edge.ownStartMs() - players.startMs();
+        }
+        long oldestMs = Math.max(Math.max(reachedMs, splicedMs), shiftMs + edge.elapsedMs() - LiveBacklog.KEPT_MS);
+        if (!leaps && oldestMs < floorMs) {
+            floorMs = oldestMs;
+            sources.values().forEach(source -> source.floorMs = Math.min(source.floorMs, oldestMs));
+        }
+    }
+
     /** The timeline that players get has a gap there, or starts after it. */
     void skipBacklog(Mpd mpd, long nowMs) {
         long edgeMs = shiftMs + (edge.isClocked() ? edge.elapsedMs() : edge.listedMs(nowMs));
         long takenMs = Math.max(Math.max(reachedMs, floorMs), shiftMs);
-        if (!mpd.isEnded() && LiveBacklog.isTooLong(edgeMs - takenMs, reachedMs == NO_TIME)) {
+        if (!edge.isOver(mpd, nowMs) && LiveBacklog.isTooLong(edgeMs - takenMs, reachedMs == NO_TIME)) {
             floorMs = edgeMs - LiveBacklog.KEPT_MS;
             sources.values().forEach(source -> source.floorMs = floorMs);
         }
@@ -200,12 +218,12 @@ final class LiveTimeline {
         Mark mark = source.marks.get(one.key());
         boolean clocked = one.isOpenEnded() && (mpd.isDynamic() || period.durationMs() == Mpd.UNKNOWN);
         long elapsedMs = edge.elapsedMs() - period.startMs();
-        long lengthMs = period.durationMs() == Mpd.UNKNOWN ? Long.MAX_VALUE : period.durationMs();
+        long lengthMs = Math.min(
+                edge.endMs() - period.startMs(),
+                period.durationMs() == Mpd.UNKNOWN ? Mpd.ENDLESS : period.durationMs());
         long fromMs = Math.max(source.floorMs - shiftMs - period.startMs(), NO_TIME);
         fromMs = mark == null ? fromMs : Math.max(fromMs, one.millisInPeriod(mark.until()));
-        fromMs = clocked
-                ? Math.max(fromMs, elapsedMs - mpd.millis(mpd.root(), "timeShiftBufferDepth", BACKLOG_MS))
-                : fromMs;
+        fromMs = clocked ? Math.max(fromMs, elapsedMs - depthMs(mpd)) : fromMs;
         List<Slot> slots = one.liveSlots(fromMs, clocked ? Math.min(elapsedMs, lengthMs) : period.durationMs());
         // Timestamps that have wrapped may all lie before their period's start.
         boolean reachesStart =
@@ -215,9 +233,16 @@ final class LiveTimeline {
                 .filter(slot -> !reachesStart || one.millisInPeriod(slot.end()) > 0)
                 .filter(slot -> middleMs(one, slot) > source.floorMs && one.startMs(slot) < period.endMs())
                 .takeWhile(slot -> clocked
-                        ? one.endMs(slot) <= edge.elapsedMs()
-                        : mpd.isEnded() || isDue(source, one, slot, nowMs))
+                        ? Math.min(one.endMs(slot), edge.endMs()) <= edge.elapsedMs()
+                        : edge.isOver(mpd, nowMs) || isDue(source, one, slot, nowMs))
                 .toList();
+    }
+
+    /** How long after its end a segment is looked for. It outlasts the depth by its own duration, and its encoder may be late. */
+    long depthMs(Mpd mpd) {
+        return Math.max(
+                mpd.millis(mpd.root(), "timeShiftBufferDepth", BACKLOG_MS),
+                (long) LEAST_DEPTH_SEGMENTS * Math.max(1000, players.segmentMs()));
     }
 
     /** An announced period's segments come one by one, as if they were being made, and after those of the period before. */

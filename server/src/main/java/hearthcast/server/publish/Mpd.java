@@ -47,6 +47,7 @@ final class Mpd {
     private final List<Representation> representations = new ArrayList<>();
 
     private final Set<String> waysOut = new TreeSet<>();
+    private final List<Element> clocks = new ArrayList<>();
     private final boolean isShakas;
     private final Locator locator;
     private final @Nullable URI location;
@@ -74,9 +75,11 @@ final class Mpd {
             // Some players look for its files from there at once, and others only after an update.
             var _ = locator.chooseMirror(List.of("./", Locator.folderOf(Urls.shown(location))));
         }
+        Xml.children(root, "UTCTiming").forEach(one -> clocks.add((Element) one.cloneNode(false)));
         if (links != null) {
             links.resolve(root, locator);
         }
+        dropEarlyPeriods();
         List<Element> periods = Xml.children(root, "Period");
         long endMs = 0;
         for (int i = 0; i < periods.size(); i++) {
@@ -202,10 +205,36 @@ final class Mpd {
         return root.getAttribute("type").strip().equals("dynamic");
     }
 
-    /** A live presentation ends by turning static, or by stating its duration and promising no update. */
-    boolean isEnded() {
-        return !isDynamic()
-                || (root.hasAttribute("mediaPresentationDuration") && !root.hasAttribute("minimumUpdatePeriod"));
+    boolean promisesUpdates() {
+        return isDynamic() && root.hasAttribute("minimumUpdatePeriod");
+    }
+
+    /**
+     * Where it says that its timeline ends, or {@link #ENDLESS}. A live one may say so long before. Its last period's end is
+     * its own only if no update can add another.
+     */
+    long endMs() {
+        long endMs = millis(root, "mediaPresentationDuration", ENDLESS);
+        long closesMs = isDynamic() ? instantMs("availabilityEndTime") : UNKNOWN;
+        if (closesMs != UNKNOWN && startMs() != UNKNOWN && closesMs > startMs()) {
+            endMs = Math.min(endMs, closesMs - startMs());
+        }
+        if (promisesUpdates() || representations.isEmpty()) {
+            return endMs;
+        }
+        Period last = representations.getLast().period();
+        long lengthMs = paced().stream()
+                .filter(one -> one.period().equals(last))
+                .mapToLong(Representation::numberedMs)
+                .max()
+                .orElse(ENDLESS);
+        return Math.min(
+                endMs, last.startMs + Math.min(lengthMs, last.durationMs == UNKNOWN ? ENDLESS : last.durationMs));
+    }
+
+    /** Its UTCTiming elements, as the source wrote them. */
+    List<Element> clocks() {
+        return clocks;
     }
 
     /** A duration. */
@@ -230,12 +259,29 @@ final class Mpd {
             return UNKNOWN;
         }
         try {
-            XMLGregorianCalendar date = TYPES.newXMLGregorianCalendar(text);
-            boolean zoned = date.getTimezone() != DatatypeConstants.FIELD_UNDEFINED;
-            return date.toGregorianCalendar(zoned ? null : TimeZone.getTimeZone(ZoneOffset.UTC), null, null)
-                    .getTimeInMillis();
+            return dateMs(text);
         } catch (IllegalArgumentException e) {
             throw PackageFiles.bad(path, attribute + "=\"" + text + "\" is not a date and time", e);
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} unless it is an xs:dateTime. */
+    static long dateMs(String text) {
+        XMLGregorianCalendar date = TYPES.newXMLGregorianCalendar(text);
+        boolean zoned = date.getTimezone() != DatatypeConstants.FIELD_UNDEFINED;
+        return date.toGregorianCalendar(zoned ? null : TimeZone.getTimeZone(ZoneOffset.UTC), null, null)
+                .getTimeInMillis();
+    }
+
+    /** A live period whose start nothing gives yet is only announced (ISO/IEC 23009-1, 5.3.2.1). */
+    private void dropEarlyPeriods() {
+        boolean isStartImplied = true;
+        for (Element period : isDynamic() ? Xml.children(root, "Period") : List.<Element>of()) {
+            if (isStartImplied || period.hasAttribute("start")) {
+                isStartImplied = period.hasAttribute("duration");
+            } else {
+                root.removeChild(period);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.w3c.dom.Node;
  */
 final class MpdLinks {
     private static final String NOTHING = "urn:mpeg:dash:resolve-to-zero:2013";
+    private static final String LEFT_OUT = ". The link is left out.";
     private static final int MOST_DEPTH = 5;
     private static final int MOST_REMOTES = 1000;
     private static final int MAX_REMOTE_BYTES = 1 << 20;
@@ -40,8 +42,8 @@ final class MpdLinks {
     private final String path;
     private final Consumer<String> notices;
 
-    /** An ad server answers differently each time, so a live manifest's link is followed once while it is listed. */
-    private final Map<String, byte[]> remotes = new HashMap<>();
+    /** An ad server answers differently each time, so a live manifest's link is followed once while it is listed. Empty if that failed. */
+    private final Map<String, Optional<byte[]>> remotes = new HashMap<>();
 
     private final Set<String> listed = new HashSet<>();
     private final Set<String> told = new HashSet<>();
@@ -89,23 +91,53 @@ final class MpdLinks {
     private void resolveWithin(Element parent, Locator locator, String base, int depth) {
         for (Element element : Xml.children(parent)) {
             Node href = Xml.attributeNode(element, "href");
-            try {
-                if (href != null && href.getNodeName().contains(":")) {
-                    follow(element, locator, Urls.join(base, href.getNodeValue().strip()), depth);
-                } else if (!Xml.name(element).equals("SegmentTimeline")) {
-                    leadOut(element);
-                    if (element.getParentNode() != null) {
-                        resolveWithin(element, locator, base, depth);
-                    }
+            if (href != null && href.getNodeName().contains(":")) {
+                String link = Urls.join(base, href.getNodeValue().strip());
+                attempt(element, () -> follow(element, locator, link, depth), () -> unlink(element));
+            }
+            if (element.getParentNode() != null && !Xml.name(element).equals("SegmentTimeline")) {
+                attempt(element, () -> leadOut(element), () -> parent.removeChild(element));
+                if (element.getParentNode() != null) {
+                    resolveWithin(element, locator, base, depth);
                 }
-            } catch (BadInput | UncheckedIOException e) {
-                if (!files.isLive() || e.equals(refusal)) {
-                    throw e;
-                }
-                tell(element, e.getMessage() + ". The element is left out.");
-                parent.removeChild(element);
             }
         }
+    }
+
+    /** A channel does without a link that fails. */
+    private void attempt(Element element, Runnable step, Runnable otherwise) {
+        try {
+            step.run();
+        } catch (BadInput | UncheckedIOException e) {
+            if (!files.isLive() || e.equals(refusal)) {
+                throw e;
+            }
+            tell(element, e.getMessage() + LEFT_OUT);
+            otherwise.run();
+        }
+    }
+
+    /** An element's own content is played if its link cannot be resolved. */
+    private static void unlink(Element element) {
+        Stream.of("href", "actuate")
+                .flatMap(name -> Stream.ofNullable(Xml.attributeNode(element, name)))
+                .forEach(attribute -> element.removeAttribute(attribute.getNodeName()));
+        if (Xml.name(element).equals("Period")
+                ? Xml.children(element, "AdaptationSet").isEmpty()
+                : Xml.children(element).isEmpty()) {
+            remove(element);
+        }
+    }
+
+    /** A period that was to start where this one ends takes its place. */
+    private static void remove(Element element) {
+        List<Element> alike = Xml.children((Element) element.getParentNode(), Xml.name(element));
+        alike.stream()
+                .skip(alike.indexOf(element) + 1L)
+                .limit(1)
+                .filter(next -> element.hasAttribute("start") && !next.hasAttribute("start"))
+                .forEach(next -> next.setAttribute("start", element.getAttribute("start")));
+        element.getParentNode().removeChild(element);
     }
 
     private void follow(Element element, Locator locator, String link, int depth) {
@@ -113,7 +145,7 @@ final class MpdLinks {
         if (!files.isLive() && link.matches("(?is)https?://.*") && !files.allows(Urls.resolve(null, link))) {
             String outside = outside(element, link);
             if (outside == null) {
-                element.getParentNode().removeChild(element);
+                unlink(element);
                 return;
             }
             Objects.requireNonNull(Xml.attributeNode(element, "href")).setNodeValue(outside);
@@ -123,37 +155,50 @@ final class MpdLinks {
         if (depth == MOST_DEPTH || ++followed > MOST_REMOTES) {
             throw PackageFiles.bad(where, "its links are too many, or lead in a circle", null);
         }
+        Optional<byte[]> bytes = Optional.of(new byte[0]);
         if (!link.equals(NOTHING)) {
             String key = element.getAttribute("id") + " " + element.getAttribute("start") + " " + Uris.path(link);
             key = element.hasAttribute("id") || element.hasAttribute("start") ? key : link;
             listed.add(key);
-            byte[] bytes = files.isLive() ? remotes.get(key) : null;
-            bytes = bytes != null ? bytes : fetch(locator, link, where);
-            remotes.put(key, bytes);
-            // It may have several elements at its top, or none.
-            String text = new String(bytes, UTF_8).replaceFirst("^[\\s\uFEFF]*(<\\?xml.*?\\?>)?", "");
-            Element remote = Xml.parse(where, ("<remote>" + text + "</remote>").getBytes(UTF_8));
-            if (Xml.children(remote).size()
-                    != Xml.children(remote, Xml.name(element)).size()) {
-                throw PackageFiles.bad(where, "the document there is no " + Xml.name(element), null);
-            }
-            resolveWithin(remote, locator, link, depth + 1);
-            List<Element> found = Xml.children(remote);
-            for (String kept : List.of("id", "start")) {
-                if (!found.isEmpty()
-                        && element.hasAttribute(kept)
-                        && !found.getFirst().hasAttribute(kept)) {
-                    found.getFirst().setAttribute(kept, element.getAttribute(kept));
-                }
-            }
-            found.forEach(one -> element.getParentNode()
-                    .insertBefore(element.getOwnerDocument().importNode(one, true), element));
+            bytes = files.isLive()
+                    ? remotes.computeIfAbsent(key, _ -> fetch(locator, link, where))
+                    : fetch(locator, link, where);
         }
+        if (bytes.isEmpty()) {
+            unlink(element);
+            return;
+        }
+        // It may have several elements at its top, or none.
+        String text = new String(bytes.get(), UTF_8).replaceFirst("^[\\s\uFEFF]*(<\\?xml.*?\\?>)?", "");
+        Element remote = Xml.parse(where, ("<remote>" + text + "</remote>").getBytes(UTF_8));
+        int alike = Xml.children(remote, Xml.name(element)).size();
+        if (Xml.children(remote).size() != alike
+                || (alike == 0 && !remote.getTextContent().isBlank())) {
+            throw PackageFiles.bad(where, "the document there is no " + Xml.name(element), null);
+        }
+        resolveWithin(remote, locator, link, depth + 1);
+        List<Element> found = Xml.children(remote);
+        if (found.isEmpty()) {
+            // An empty answer is how many ad servers fail, so only the word for it takes an element's own content away.
+            if (link.equals(NOTHING) || text.contains(NOTHING)) {
+                remove(element);
+            } else {
+                unlink(element);
+            }
+            return;
+        }
+        for (String kept : List.of("id", "start")) {
+            if (element.hasAttribute(kept) && !found.getFirst().hasAttribute(kept)) {
+                found.getFirst().setAttribute(kept, element.getAttribute(kept));
+            }
+        }
+        found.forEach(one ->
+                element.getParentNode().insertBefore(element.getOwnerDocument().importNode(one, true), element));
         element.getParentNode().removeChild(element);
     }
 
     /** A live link that fails is not tried again, since its period would come after its time. */
-    private byte[] fetch(Locator locator, String link, String where) {
+    private Optional<byte[]> fetch(Locator locator, String link, String where) {
         try {
             Found found;
             try {
@@ -161,17 +206,17 @@ final class MpdLinks {
             } catch (BadInput e) {
                 throw PackageFiles.bad(where, String.valueOf(e.getMessage()), e);
             }
-            return files.read(
+            return Optional.of(files.read(
                             Reference.whole(Kind.ASSET, found.path(), found.url(), where)
                                     .as(FileRole.ANYTHING),
                             MAX_REMOTE_BYTES)
-                    .bytes();
+                    .bytes());
         } catch (BadInput | UncheckedIOException e) {
             if (!files.isLive()) {
                 throw e;
             }
-            notices.accept(e.getMessage() + ". The element is left out.");
-            return new byte[0];
+            notices.accept(e.getMessage() + LEFT_OUT);
+            return Optional.empty();
         }
     }
 

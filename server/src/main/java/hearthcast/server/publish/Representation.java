@@ -8,6 +8,9 @@ import hearthcast.server.publish.Mpd.Period;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Grade;
 import hearthcast.server.source.Urls;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -242,10 +245,36 @@ final class Representation {
 
     /** That of every segment, where there is no timeline, or 0. */
     private long duration() {
-        return finer == 1
-                ? number(addressing, "duration", 0)
-                : Math.round(Double.parseDouble(Objects.requireNonNull(Xml.attribute(addressing, "duration")))
-                        * (double) finer);
+        return whole(exactDuration());
+    }
+
+    /** The same with the fraction that even the finest timescale leaves, and that adds up. A name's time has none. */
+    private BigDecimal exactDuration() {
+        long whole = number(addressing, "duration", 0);
+        String text = Xml.attribute(addressing, "duration");
+        return text == null
+                        || String.valueOf(Xml.attribute(addressing, "media")).contains("$Time")
+                ? BigDecimal.valueOf(whole)
+                : new BigDecimal(text, MathContext.DECIMAL128).multiply(BigDecimal.valueOf(finer));
+    }
+
+    private static long whole(BigDecimal ticks) {
+        return ticks.setScale(0, RoundingMode.HALF_UP).longValue();
+    }
+
+    private static long count(long ticks, BigDecimal duration, RoundingMode rounding) {
+        return BigDecimal.valueOf(ticks).divide(duration, 0, rounding).longValue();
+    }
+
+    /** How far into the period its segments go by their last number, or {@link Mpd#ENDLESS}. */
+    long numberedMs() {
+        long last = number(addressing, "endNumber", -1);
+        long count = last + 1 - number(addressing, "startNumber", 1);
+        return last < 0 || duration() <= 0
+                ? Mpd.ENDLESS
+                : Math.min(
+                        Mpd.ENDLESS,
+                        Math.round(exactDuration().doubleValue() * (double) count * 1000 / (double) timescale()));
     }
 
     /** The media time at which the period starts. */
@@ -434,11 +463,13 @@ final class Representation {
             }
             long slid = urls.isEmpty() ? 0 : Math.max(0, number - (origin == null ? 1 : origin.number));
             long first = timeOffset() + slid * duration;
-            long count =
-                    !urls.isEmpty() ? urls.size() : duration <= 0 ? 1 : Math.ceilDiv(ticks(untilMs) - first, duration);
+            long left = ticks(untilMs) - first;
+            BigDecimal each = duration > 0 && urls.isEmpty()
+                    ? exactDuration()
+                    : BigDecimal.valueOf(duration > 0 ? duration : left);
+            long count = !urls.isEmpty() ? urls.size() : duration <= 0 ? 1 : count(left, each, RoundingMode.CEILING);
             long last = number(addressing, "endNumber", Long.MAX_VALUE);
-            listing.add(
-                    first, duration > 0 ? duration : ticks(untilMs) - first, Math.min(count - 1, last - number) + 1);
+            listing.add(first, each, Math.min(count - 1, last - number) + 1);
             return listing.slots;
         }
         long time = 0;
@@ -456,7 +487,7 @@ final class Representation {
                 listing.slots.clear();
             }
             listing.firstNumber = number(run, "n", listing.firstNumber + listing.index) - listing.index;
-            listing.add(time, duration, count);
+            listing.add(time, BigDecimal.valueOf(duration), count);
             time += Math.max(0, count) * duration;
             lastStart = time - duration;
         }
@@ -644,15 +675,19 @@ final class Representation {
             this.from = from;
         }
 
-        void add(long time, long duration, long wanted) {
+        void add(long time, BigDecimal duration, long wanted) {
             long count = Math.max(0, urls.isEmpty() ? wanted : Math.min(wanted, urls.size() - index));
-            long skipped = duration <= 0 ? 0 : Math.clamp((from - time) / duration, 0, count);
+            long skipped = duration.signum() <= 0 || from <= time
+                    ? 0
+                    : Math.min(count(from - time, duration, RoundingMode.FLOOR), count);
             if (count - skipped > MAX_SEGMENTS - slots.size()) {
                 throw bad("it has more than " + MAX_SEGMENTS + " segments");
             }
             for (long i = skipped; i < count; i++) {
                 Element url = urls.isEmpty() ? null : urls.get((int) (index + i));
-                slots.add(new Slot(firstNumber + index + i, time + i * duration, duration, url));
+                long start = whole(duration.multiply(BigDecimal.valueOf(i)));
+                long end = whole(duration.multiply(BigDecimal.valueOf(i + 1)));
+                slots.add(new Slot(firstNumber + index + i, time + start, end - start, url));
             }
             index += count;
         }
