@@ -10,13 +10,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.hls.Initialization;
 import hearthcast.client.hls.PlayingOrder;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.Samples;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,6 +27,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -533,13 +538,106 @@ class SourceBytesTest extends PackageStage {
                         TABLES + ("G" + (isSame ? "1" : version.toString()).repeat(187)).repeat(100),
                         "ETag: " + version);
         Edition edition = edition("/v.m3u8");
+        Edition vouched = new Edition(new Input(
+                List.of(cdn.url("/v.m3u8").toString()),
+                cdn.access(),
+                Input.Flag.PUBLIC_URLS,
+                Input.Flag.SOURCE_VARIES));
         version.set(2);
 
+        assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
         if (isSame) {
-            publish(edition);
+            publish(vouched);
             assertThat(cluster.text("show/a.ts")).endsWith("111");
         } else {
+            assertThatThrownBy(() -> publish(vouched)).hasMessageContaining("changed while");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatIsReplacedUnreadIsRefusedThoughItsSizeAndSampleStay(boolean isLocal) throws Exception {
+        AtomicInteger version = new AtomicInteger(1);
+        String same = TABLES.repeat(100);
+        cdn.script = ask ->
+                ask.name().equals("v.m3u8") ? ok(playlist("", "a.ts")) : file(ask, same + version, "ETag: " + version);
+        Files.setLastModifiedTime(write("a.ts", same + 1), FileTime.fromMillis(0));
+        Edition edition = isLocal ? new Edition(write("v.m3u8", playlist("", "a.ts"))) : edition("/v.m3u8");
+        version.set(2);
+        write("a.ts", same + 2);
+
+        assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
+    }
+
+    @Test
+    void serversThatTakeTurnsMayEachHaveTheirOwnVersionsOfALongFile() throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist("", "a.ts"))
+                : file(ask, TABLES.repeat(100), "ETag: " + cdn.count("a.ts") / 3 % 2);
+        publish(edition("/v.m3u8"));
+
+        assertThat(played("v.m3u8")).containsExactly(TABLES.repeat(100));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'EXTINF:2', 'EXTINF:3'", "'#EXT-X-ENDLIST', '#EXTINF:2,\nb.ts\n#EXT-X-ENDLIST'", "avc1, hvc1"})
+    void aPackageWithoutKeysWhoseManifestsFollowItsSegmentsIsRefused(String before, String after) throws Exception {
+        Map<String, String> texts = new ConcurrentHashMap<>(Map.of(
+                "top.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:CODECS=\"avc1\"\nv.m3u8\n",
+                "v.m3u8", playlist("", "a.ts"),
+                "a.ts", media("new")));
+        cdn.script = ask -> ok(texts.get(ask.name()));
+        for (String name : texts.keySet()) {
+            write(name, texts.get(name));
+        }
+        List<Edition> editions = List.of(edition("/top.m3u8"), new Edition(folder.resolve("top.m3u8")));
+        for (String name : List.of("top.m3u8", "v.m3u8")) {
+            write(name, texts.compute(name, (_, text) -> text.replace(before, after)));
+        }
+
+        for (Edition edition : editions) {
             assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "v.m3u8,         a.ts?lang=fr,     true",
+        "v.m3u8,         a.ts?t=1&lang=fr, true",
+        "v.m3u8?lang=fr, a.ts?QUERY,       true",
+        "v.m3u8?t=1,     a.ts?t=1,         false",
+        "v.m3u8,         a.ts?lang=en,     false"
+    })
+    void aPublicFileThatItsQueryChoosesHasANameThatLeadsToNoFallback(String list, String segment, boolean isChosen)
+            throws Exception {
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "top.m3u8" -> master(list);
+                    case "v.m3u8" -> playlist("", segment.replace("QUERY", ask.query()));
+                    default -> media(ask.query().contains("fr") ? "fr" : "en");
+                });
+        publish(edition("/top.m3u8"));
+        new LiveStream(
+                        new Input(List.of(cdn.url("/top.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS),
+                        0,
+                        _ -> {})
+                .start(cluster, "tv", 0);
+
+        for (String title : List.of("show/", "tv/")) {
+            URI at = URI.create(title + "top.m3u8");
+            at = at.resolve(cluster.text(at.getPath())
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .findFirst()
+                    .orElseThrow());
+            assertThat(TrackLayout.hasOwnNames(at.getPath())).isEqualTo(list.contains("fr"));
+            at = at.resolve(cluster.text(at.getPath())
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .findFirst()
+                    .orElseThrow());
+            assertThat(TrackLayout.hasOwnNames(at.getPath())).isEqualTo(isChosen);
+            assertThat(cluster.text(at.getPath())).isEqualTo(media(isChosen ? "fr" : "en"));
         }
     }
 

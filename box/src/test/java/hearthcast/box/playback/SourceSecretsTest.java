@@ -25,8 +25,11 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,13 +91,14 @@ class SourceSecretsTest extends PackageStage {
                     case TOKEN + ".key" -> KEY;
                     default -> media("video");
                 });
-        publish(new Edition(input("/film/top.m3u8")));
+        Input input = input("/film/top.m3u8", segment.contains(".key") ? Keys.ALL : Keys.OPEN_FILES, Set.of());
+        publish(new Edition(input));
         assertThat(cluster.text("show/" + listed(listed("top.m3u8").getFirst()).getLast()))
                 .isEqualTo(media("video"));
         assertThat(whatHomesGet()).doesNotContain(TOKEN);
 
         cluster.stored.clear();
-        new LiveStream(input("/film/top.m3u8"), 0, _ -> {}).start(cluster, "tv", 0);
+        new LiveStream(input, 0, _ -> {}).start(cluster, "tv", 0);
         assertThat(whatHomesGet()).contains("#EXTINF").doesNotContain(TOKEN);
     }
 
@@ -264,48 +268,107 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"k.key", "/film/k.key"})
-    void anOpenKeyFileInThePackageIsCopied(String uri) throws Exception {
-        serve(playlist(key(uri), "a.ts"));
-        publish(new Edition(input("/film/v.m3u8")));
-
-        assertThat(cluster.text("show/v.m3u8")).doesNotContain("film");
-        assertThat(keys()).containsExactly(KEY);
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
+                "film",
+                "x7Kq9Zp2w/film",
+                "vod/2026-01-31/BigBuckBunny_1920x1080",
+                "Am%C3%A9lie%20(2001)",
                 "5d41402abc4b2a76b9719d911017c592",
                 "123e4567-e89b-12d3-a456-426614174000",
                 "exp=17~hmac=ab/film",
                 "film/qX3v_Lk9TzR2mWb8YhN0dA,1700000000"
             })
-    void aKeyFileBelowAFolderThatIsNotPlainIsCopiedOnlyIfAsked(String folder) throws Exception {
-        for (String uri : List.of("k.key", "/" + folder + "/k.key")) {
+    void aPrivateSourcesKeyIsCopiedOnlyIfAsked(String folder) throws Exception {
+        String embedded = "data:;base64," + Base64.getEncoder().encodeToString(KEY.getBytes(UTF_8));
+        String top = "/" + folder + "/v.m3u8";
+        for (String uri : List.of("k.key", "/" + folder + "/k.key", embedded)) {
             serve(playlist(key(uri), "a.ts"));
 
-            assertThatThrownBy(() -> new Edition(input("/" + folder + "/v.m3u8")))
+            assertThatThrownBy(() -> new Edition(input(top)))
                     .isInstanceOf(BadInput.class)
                     .hasMessageContaining("--copy-keys");
+            assertThatThrownBy(() -> new LiveStream(input(top), 0, _ -> {}).start(cluster, "tv", 0))
+                    .hasMessageContaining("--copy-keys");
+            publish(new Edition(input(top, Keys.ALL, Set.of())));
+            assertThat(cluster.text("show/v.m3u8")).doesNotContain(folder);
+            assertThat(keys()).containsOnly(KEY);
         }
-        publish(new Edition(input("/" + folder + "/v.m3u8", Keys.ALL, Set.of())));
+    }
+
+    @Test
+    void aPublicSourcesOpenKeyFileIsCopied() throws Exception {
+        serve(playlist(key("k.key"), "a.ts"));
+        publish(edition("/film/v.m3u8"));
+
         assertThat(keys()).containsExactly(KEY);
     }
 
+    /** Every way to give a credential, against every place and spelling in which a source may repeat it. */
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "vod/2026-01-31/BigBuckBunny_1920x1080",
-                "documentaries/TheMatrix1999HD.ism",
-                "s01e02/1700000000",
-                "Am%C3%A9lie%20(2001)"
-            })
-    void aKeyFileBelowPlainFoldersIsCopied(String folder) throws Exception {
-        serve(playlist(key("k.key"), "a.ts"));
-        publish(new Edition(input("/" + folder + "/v.m3u8")));
+    @CsvSource(delimiter = '|', textBlock = """
+            /film/%s                       | Authorization: Bearer TOKEN |
+            /film/%s                       | Authorization: Bearer TOKEN | PUBLIC_URLS
+            /film/%s                       | Cookie: a=1; b=TOKEN        |
+            /film/%s                       | X-Pin: TOKEN                |
+            /film/%s?t=TOKEN               | Accept: */*                 |
+            /film/%s?token=TOKEN           | Accept: */*                 | PUBLIC_URLS
+            /film/%s?t=exp=1~hmac=TOKEN    | Accept: */*                 |
+            """)
+    void aCredentialThatTheSourceRepeatsReachesNoHome(String top, String header, Flag flag) throws Exception {
+        String token = "9f8e7d6c5b4a39281706f5e4d3c2b1a0";
+        String wrapped = Base64.getEncoder().encodeToString(("id" + token).getBytes(UTF_8));
+        String mpd = """
+                <MPD mediaPresentationDuration="PT2S"><Period><EventStream><Event id="%s"/></EventStream>
+                <AdaptationSet><Label>%s</Label><Representation id="%s"><SegmentTemplate duration="2" media="$Number$.m4s"/>
+                </Representation></AdaptationSet></Period></MPD>""";
+        Map<String, Boolean> isPlayable = Map.of(
+                playlist(key("/keys/" + token + "/1"), "a.ts"),
+                false,
+                playlist("#EXT-X-DATERANGE:ID=\"ad-" + token + "\"\n", "a.ts"),
+                true,
+                playlist("#EXT-OATCLS-SCTE35:" + wrapped + "\n", "a.ts"),
+                true,
+                master("v.m3u8") + "#EXT-X-MEDIA:TYPE=AUDIO,NAME=\"en " + token + "\"\n",
+                false,
+                mpd.formatted(token, "en", "v"),
+                true,
+                mpd.formatted("1", token, "v"),
+                false,
+                mpd.formatted("1", "en", token),
+                false);
+        for (var manifest : isPlayable.entrySet()) {
+            String name = manifest.getKey().startsWith("<") ? "top.mpd" : "top.m3u8";
+            cdn.script = ask -> ok(
+                    ask.name().equals(name)
+                            ? manifest.getKey()
+                            : ask.name().equals("v.m3u8") ? playlist("", "a.ts") : media("video"));
+            Input input = new Input(
+                    List.of(cdn.url(top.formatted(name).replace("TOKEN", token)).toString()),
+                    cdn.access(header.replace("TOKEN", token)),
+                    Stream.ofNullable(flag).toArray(Flag[]::new));
+            for (Callable<?> way : List.<Callable<?>>of(
+                    () -> publish(new Edition(input)),
+                    () -> new LiveStream(input, 0, _ -> {}).start(cluster, "tv", 0))) {
+                if (manifest.getValue()) {
+                    way.call();
+                    assertThat(whatHomesGet()).doesNotContain(token, wrapped);
+                } else {
+                    assertThatThrownBy(way::call, manifest.getKey())
+                            .hasMessageMatching(".*(repeats a credential|may hold a token).*")
+                            .hasMessageNotContaining(token);
+                }
+            }
+        }
+    }
 
-        assertThat(keys()).containsExactly(KEY);
+    @Test
+    void aQuerysTimesAndShortValuesAreNoCredentials() throws Exception {
+        String tags = "#EXT-X-DATERANGE:ID=\"french-1700000000000\",START-DATE=\"2027-01-08T13:00:00Z\"\n";
+        serve(playlist(tags, "a.ts"));
+        publish(new Edition(input("/v.m3u8?start=2027-01-08T13:00:00Z&end=1700000000000&lang=french")));
+
+        assertThat(cluster.text("show/v.m3u8")).contains(tags);
     }
 
     @Test
@@ -348,7 +411,8 @@ class SourceSecretsTest extends PackageStage {
         List<String> top = List.of(cdn.url("/film/v.m3u8?t=s3cret").toString());
         var access = cdn.access("Authorization: s3cret", "Cookie: pass=s3cret");
 
-        assertThatThrownBy(() -> new Edition(new Input(top, access)))
+        assertThatThrownBy(() -> new Edition(new Input(top, access))).hasMessageContaining("--copy-keys");
+        assertThatThrownBy(() -> new Edition(new Input(top, access, Flag.PUBLIC_URLS)))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContainingAll("k.key needs", "--copy-keys");
         publish(new Edition(new Input(top, access, Keys.ALL)));

@@ -85,11 +85,13 @@ final class SourceOptions {
     List<String> linkHosts = new ArrayList<>();
 
     /**
-     * Publishes a package whose keys have other URLs at each reading. Off, since one that is being encrypted anew looks the
-     * same, and would not play. Turn it on for a source that stamps its key server's URLs. No gain was measured. See
-     * journal/changing-sources.md.
+     * Publishes a package whose keys' URLs, ads or versions are other at each reading. Off, since one that is being replaced
+     * looks the same, and would not play. Turn it on for a source that stamps its key server's URLs, or picks ads for each
+     * session. No gain was measured. See journal/changing-sources.md.
      */
-    @Option(names = "--source-varies", description = "The source names the same keys otherwise at each reading.")
+    @Option(
+            names = "--source-varies",
+            description = "The source's manifests differ at each reading, though its files do not.")
     boolean sourceVaries;
 
     /**

@@ -143,6 +143,7 @@ public final class Edition {
             companion.texts().forEach(texts::putIfAbsent);
         });
 
+        source.checkTokens(texts);
         Map<String, List<Piece>> listed = new HashMap<>();
         pieces.forEach((path, ofFile) -> listed.put(path, List.copyOf(ofFile.values())));
         stated = new TitleIndex(entry(), texts, listed, rungs(), true, 0, orders());
@@ -265,7 +266,10 @@ public final class Edition {
         Stream.concat(keys.keySet().stream(), moved.toList().stream())
                 .flatMap(path -> afresh.getOrDefault(path, Map.of()).entrySet().stream())
                 .forEach(part -> readings.note(part.getKey(), part.getValue().get()));
-        NamedKeys.check(source, presentations);
+        if (!source.has(Input.Flag.SOURCE_VARIES)) {
+            FirstLook.checkVersions(files.values());
+        }
+        SecondReading.check(source, presentations);
     }
 
     /** Over HTTP each step costs a round trip, so several are taken at once. */

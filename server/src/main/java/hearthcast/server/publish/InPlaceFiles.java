@@ -48,7 +48,7 @@ public final class InPlaceFiles implements Relister.Relisted {
         Keys keys = Keys.valueOf(tops.getFirst().keys());
         // No home sees this reading, and each segment is held to its hash.
         source = new PackageFiles(
-                new Input(urls, access, keys, Flag.PUBLIC_URLS, Flag.ANY_FORMAT, Flag.ACCEPT_UNFRAMED),
+                new Input(urls, access, keys, Flag.PUBLIC_URLS, Flag.ANY_FORMAT, Flag.ACCEPT_UNFRAMED, Flag.UNSEEN),
                 false,
                 PATIENCE);
         // A further top manifest may have had its name made up.

@@ -25,17 +25,19 @@ public record Input(
         PUBLIC_URLS,
         /** Its files are right, whatever they hold. */
         ANY_FORMAT,
-        /** Keys that are named otherwise at a later reading are still those of the segments. */
+        /** Manifests and versions that are other at a later reading do not show that the files have changed. */
         SOURCE_VARIES,
         /** An answer that ends only with its connection is whole. */
         ACCEPT_UNFRAMED,
         /** Files that are older than a live MPD's start belong to its first period. */
-        STORED_OPENING
+        STORED_OPENING,
+        /** No home gets the manifests of this reading, so they may repeat its credentials. */
+        UNSEEN
     }
 
     /** Which keys every enrolled home gets. */
     public enum Keys {
-        /** Files of the package that need no credentials. */
+        /** Local files, and those of a public package that need no credentials. */
         OPEN_FILES,
         ALL,
         /** None that is fetched. Players ask the source, with credentials of their own. */

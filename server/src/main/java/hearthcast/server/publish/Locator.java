@@ -56,6 +56,14 @@ interface Locator {
         return false;
     }
 
+    /** Tells the operator, once. */
+    default void tell(String notice) {}
+
+    /** The credentials that no home may get. */
+    default SourceTokens tokens() {
+        return new SourceTokens();
+    }
+
     /** Says what players get of the manifest's links and keys. {@code uris} are those of the files that it lists. */
     default WaysOut waysOut(Stream<String> uris) {
         return new WaysOut(this, Input.Keys.ALL, null, Stream.empty());

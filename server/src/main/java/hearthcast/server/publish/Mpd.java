@@ -101,6 +101,9 @@ final class Mpd {
         if (links != null && locator.isPrivate()) {
             links.keepListed(root);
         }
+        if (links != null && locator.mayFetch()) {
+            links.keepFromHomes(locator.tokens(), root);
+        }
     }
 
     static boolean isMpd(Reference file, Content content) {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
@@ -71,6 +72,32 @@ final class MpdLinks {
     /** For when the addressing has been read, which some of the other elements add to. */
     void keepListed(Element root) {
         ListedElements.keep(root, Objects.requireNonNull(waysOut)::onLeftOut);
+    }
+
+    /** Leaves out the events that repeat a credential, and refuses it anywhere else but in the addressing, which is rewritten. */
+    void keepFromHomes(SourceTokens tokens, Element element) {
+        for (Element child : Xml.children(element)) {
+            String name = Xml.name(child);
+            if (name.equals("Event") && has(child, tokens, true)) {
+                tell(child, SourceTokens.LEFT_OUT);
+                element.removeChild(child);
+            } else if (!name.equals("BaseURL")
+                    && !List.of(Representation.ADDRESSING).contains(name)) {
+                keepFromHomes(tokens, child);
+            }
+        }
+        if (has(element, tokens, false)) {
+            throw PackageFiles.bad(path + " (" + Xml.name(element) + ")", SourceTokens.REFUSAL, null);
+        }
+    }
+
+    private static boolean has(Element element, SourceTokens tokens, boolean isDeep) {
+        return Stream.concat(
+                        IntStream.range(0, element.getAttributes().getLength()).mapToObj(element.getAttributes()::item),
+                        Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling))
+                .anyMatch(node -> node instanceof Element inner
+                        ? isDeep && has(inner, tokens, true)
+                        : tokens.areIn(String.valueOf(node.getNodeValue())));
     }
 
     /** Those that its segments' URLs are made of. */

@@ -110,6 +110,16 @@ final class PackageFiles {
         web.tellTo(notices);
     }
 
+    /** Throws {@link BadInput} if a manifest for homes, or its path, has one of the publisher's credentials. */
+    void checkTokens(Map<String, String> texts) {
+        SourceTokens tokens = web.tokens(null);
+        texts.forEach((path, text) -> {
+            if (tokens.areIn(path) || tokens.areIn(text)) {
+                throw bad(tokens.areIn(path) ? "A manifest's name" : path, SourceTokens.REFUSAL, null);
+            }
+        });
+    }
+
     WebNames names() {
         return web.names();
     }
@@ -328,14 +338,6 @@ final class PackageFiles {
         Content content = read(key, 1 << 20);
         if (web.input().keys() == Input.Keys.ALL) {
             return content.bytes;
-        }
-        if (web.input().isPrivate() && !PackageKeys.hasPlainFolders(url)) {
-            throw bad(
-                    key.where(),
-                    key.shown()
-                            + " is below a folder that may be the publisher's token; --copy-keys gives the key to every enrolled"
-                            + " home, and --public-urls says that the folder is no secret",
-                    null);
         }
         if (content.url != null && !PackageKeys.isSameFile(renewal.current(url), content.url)) {
             throw bad(

@@ -4,7 +4,6 @@ import hearthcast.client.hls.Uris;
 import java.net.URI;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Tells a key file in a package from a key server on the same host. A copied key goes to any enrolled home, past
@@ -16,22 +15,9 @@ final class PackageKeys {
             Pattern.compile("(?i)\\.(?:(?:php|as[hpm]|jsp|cgi)\\w*|do|pl|py|rb|cfm|action|json)(?:/|$)");
     private static final Pattern KEY_FILE = Pattern.compile("(?is).*\\.(key|bin)");
 
-    /** Too short to be a signature, or a few words and numbers. */
-    private static final Pattern PLAIN =
-            Pattern.compile(".{0,9}|(?:\\p{Lu}?\\p{Ll}{2,20}+|\\p{Lu}{2,20}+|\\p{Lo}++|[0-9]{1,14}+[kpx]?){1,4}");
-
-    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-");
     private static final Pattern PARAMETER = Pattern.compile("\\w=[^=/]");
 
     private PackageKeys() {}
-
-    /** A source may admit its publisher by a folder, and then no request shows that a key below it is guarded. */
-    static boolean hasPlainFolders(URI key) {
-        String folders = Locator.folderOf(key.getPath());
-        return !hasParameter(folders)
-                && !UUID.matcher(folders).find()
-                && Stream.of(folders.split("[^\\p{L}\\p{N}]")).allMatch(PLAIN.asMatchPredicate());
-    }
 
     static boolean hasParameter(String path) {
         return PARAMETER.matcher(path).find();

@@ -54,6 +54,16 @@ record PackageLocator(
     }
 
     @Override
+    public void tell(String notice) {
+        web.tell(notice);
+    }
+
+    @Override
+    public SourceTokens tokens() {
+        return web.tokens(url);
+    }
+
+    @Override
     public WaysOut waysOut(Stream<String> uris) {
         Stream<String> manifests =
                 Stream.concat(web.entrances(), Stream.ofNullable(url).map(URI::toString));

@@ -45,6 +45,8 @@ final class PlaylistReader {
     private static final Set<String> LOW_LATENCY =
             Set.of("EXT-X-PART", "EXT-X-PART-INF", "EXT-X-PRELOAD-HINT", "EXT-X-RENDITION-REPORT");
 
+    private static final Pattern NEEDED =
+            Pattern.compile("EXTM3U.*|EXTINF|EXT-X-(?:.*KEY|MAP|MEDIA.*|.*STREAM-INF|DEFINE|BYTERANGE)");
     private static final Pattern MEDIA_EXTENSION = Pattern.compile("\\.(?:m4[sav]|mp[34]|aac|vtt)$");
 
     private final Locator locator;
@@ -140,8 +142,19 @@ final class PlaylistReader {
         }
         if (locator.mayFetch()) {
             items.removeAll(items.stream().filter(this::isSpentDefinition).toList());
+            SourceTokens tokens = locator.tokens();
+            items.removeIf(item -> tokens.areIn(item.line().text()) && leavesOut(item));
         }
         return new Playlist(path, Locks.tie(new Playlist(path, items, variables)), variables);
+    }
+
+    /** For a line that repeats a credential. One that playing needs is refused. */
+    private boolean leavesOut(Item item) {
+        if (item.line().isUri() || NEEDED.matcher(item.line().tag()).matches()) {
+            throw bad(item.line(), SourceTokens.REFUSAL);
+        }
+        locator.tell(SourceTokens.LEFT_OUT);
+        return true;
     }
 
     private @Nullable PlaylistLine listed(PlaylistLine line) {
@@ -359,6 +372,11 @@ final class PlaylistReader {
                 throw bad(line, String.valueOf(e.getMessage()));
             }
             return ownOr(elsewhere, line, Kind.KEY).as(isPlain ? role : FileRole.DATA);
+        }
+        try {
+            waysOut().onEmbeddedKey();
+        } catch (BadInput e) {
+            throw bad(line, String.valueOf(e.getMessage()));
         }
         int base64 = uri.indexOf(";base64,");
         if (base64 < 0 || !uri.equals(line.uri())) {

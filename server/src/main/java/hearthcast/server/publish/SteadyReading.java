@@ -50,6 +50,12 @@ final class SteadyReading {
         return new BadInput(name + " changed while it was being published; " + WAY_ON);
     }
 
+    /** For a sign of change that some sources at rest give too. */
+    static BadInput changedOrVaries(String name) {
+        return new BadInput(
+                changed(name).getMessage() + ", or give --source-varies if each reading differs and the files do not");
+    }
+
     /** Every reader makes the check until it has passed once, since a reader may be interrupted and its failure dropped. */
     private void checkWhole() {
         synchronized (checking) {

@@ -8,7 +8,6 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class WaysOut {
     private static final String LEAVE_REMEDY = "--leave-keys sends players to the source with credentials of their own";
-    static final String KEY_REMEDIES = "--copy-keys gives the key to every enrolled home, and " + LEAVE_REMEDY;
+    private static final String COPY_REMEDY = "--copy-keys gives the key to every enrolled home";
+    static final String KEY_REMEDIES = COPY_REMEDY + ", and " + LEAVE_REMEDY;
 
     private final Locator locator;
     private final Keys keys;
+    private final SourceTokens tokens;
 
     /** Null unless the source is private. */
     private final @Nullable WebFolder web;
@@ -40,6 +41,7 @@ final class WaysOut {
     WaysOut(Locator locator, Keys keys, @Nullable WebFolder web, Stream<String> own) {
         this.locator = locator;
         this.keys = keys;
+        this.tokens = locator.tokens();
         this.web = web;
         own.forEach(uri -> {
             parameters.addAll(WebFolder.parameters(uri).keySet());
@@ -57,7 +59,7 @@ final class WaysOut {
     String link(String uri) {
         String link = locator.outside(uri);
         if (web == null) {
-            return link;
+            return without(link, tokens::areIn);
         }
         if (!isNamed(link)) {
             tell("A link is left out, as it may hold a token; " + remedy(link) + ".");
@@ -92,29 +94,40 @@ final class WaysOut {
         if (keys == Keys.ALL && isPlain && locator.mayFetch() && link.matches("(?is)https?://.*")) {
             return null;
         }
-        // Whether a file needs a query or a header shows when it is fetched.
+        // Whether a public file needs a query or a header shows when it is fetched.
         if (keys != Keys.LOCAL_FILES && PackageKeys.isFile(uri, parameters) && locator.elsewhere(uri) == null) {
-            return null;
-        }
-        String folder = Locator.folderOf(Uris.path(Objects.toString(locator.url(), "")));
-        if (keys == Keys.OPEN_FILES
-                && web != null
-                && !folder.isEmpty()
-                && link.startsWith(folder)
-                && PackageKeys.isFile(link.substring(folder.length()), parameters)
-                && !isNamed(link)
-                && !isApart(link)) {
-            tell("A key file in the package's folder is copied for every enrolled home; " + LEAVE_REMEDY + ".");
+            checkCopy(KEY_REMEDIES);
             return null;
         }
         return server(uri, isPlain);
     }
 
-    /** A key or licence server would deny a player whose link has lost a part, so that is never done unasked. */
+    /** For a key that is written into the manifest. */
+    void onEmbeddedKey() {
+        if (locator.url() != null) {
+            checkCopy(COPY_REMEDY);
+        }
+    }
+
+    /** A source may admit its publisher by a folder or an address, and then no request shows that a key is guarded. */
+    private void checkCopy(String remedies) {
+        if (web != null && keys != Keys.ALL) {
+            throw new BadInput("the source may give this key only to the publisher; " + remedies);
+        }
+    }
+
     private String server(String uri, boolean isPlain) {
-        String link = locator.outside(uri);
+        String link = shortened(locator.outside(uri), isPlain);
+        if (tokens.areIn(link)) {
+            throw new BadInput(SourceTokens.REFUSAL);
+        }
+        return link;
+    }
+
+    /** A key or licence server would deny a player whose link has lost a part, so that is never done unasked. */
+    private String shortened(String link, boolean isPlain) {
         if (web == null || link.regionMatches(true, 0, "data:", 0, 5)) {
-            return link;
+            return keys == Keys.LOCAL_FILES ? without(link, tokens::areIn) : link;
         }
         String left = keys == Keys.LOCAL_FILES ? without(link, this::isCarried) : link;
         if (isNamed(link) && left.equals(without(left, this::isCarried))) {

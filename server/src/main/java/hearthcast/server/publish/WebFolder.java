@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.io.Sha256;
 import hearthcast.server.format.FileRole;
@@ -61,6 +62,7 @@ final class WebFolder {
     private final boolean live;
     private final WebNames names;
     private final Renewal renewal;
+    private final ChoosingQueries queries = new ChoosingQueries(this);
     private final Set<String> told = ConcurrentHashMap.newKeySet();
     private volatile Consumer<String> notices = _ -> {};
     private volatile Token shared = Token.NONE;
@@ -144,6 +146,14 @@ final class WebFolder {
                 Stream.ofNullable(topReached).map(URI::toString));
     }
 
+    /** @param manifest the URL of the one that is being read, if any */
+    SourceTokens tokens(@Nullable URI manifest) {
+        return input.has(Flag.UNSEEN)
+                ? new SourceTokens()
+                : new SourceTokens(
+                        input, access(), Stream.concat(Stream.ofNullable(topReached), Stream.ofNullable(manifest)));
+    }
+
     void onTopReached(@Nullable URI url) {
         topReached = url;
     }
@@ -160,10 +170,18 @@ final class WebFolder {
             path = topPath(url);
         } else if (live) {
             path = livePath(from, base, url, kind);
+            // A live MPD's files get names of the title's own in any case.
+            path = !Library.isMpdName(from) && isChosen(path, from, url, kind, ranged) ? WebNames.FOLDER + path : path;
         } else {
-            path = names.of(input.isPrivate() ? null : ownPath(from, base, url, name -> name), url, kind, ranged);
+            String own = input.isPrivate() ? null : ownPath(from, base, url, name -> name);
+            path = names.of(own == null || isChosen(own, from, url, kind, ranged) ? null : own, url, kind, ranged);
         }
         return new Found(path, url, Locator.uriOf(from, path));
+    }
+
+    /** Whether a gateway would send a player to this path at a fallback, where it is another file's. */
+    private boolean isChosen(String path, String from, URI url, Kind kind, boolean ranged) {
+        return !TrackLayout.hasOwnNames(path) && queries.chooses(from, url, kind, live && ranged);
     }
 
     /** Whether the URL is in the folder of its manifest, or of the top one. */
@@ -283,7 +301,8 @@ final class WebFolder {
         }
     }
 
-    private <T> T withAnyToken(URI url, Request<T> request) throws IOException {
+    /** Makes a request with whichever of the top URL's tokens the source takes. */
+    <T> T withAnyToken(URI url, Request<T> request) throws IOException {
         Set<URI> tried = new HashSet<>();
         Refused denial = null;
         Token likeliest = url.equals(top) ? Token.NONE : accepted.getOrDefault(url, shared);

@@ -4,6 +4,8 @@ import hearthcast.BadInput;
 import hearthcast.common.io.Sha256;
 import hearthcast.server.publish.Input.Flag;
 import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.publish.Rendition.Segment;
+import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.List;
@@ -13,23 +15,23 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Holds a package's manifests to the encryption that they named at first. One that is encrypted anew keeps every size, and its
- * segments may have been replaced before they were first seen, so only its manifests show that the two no longer go together.
+ * Holds a package's manifests to what they said at first of its segments and its encryption. Its segments may have been replaced
+ * before they were first seen, so only its manifests show that the two no longer go together. URLs may differ, as tokens do.
  */
-final class NamedKeys {
+final class SecondReading {
     private static final Pattern PARAMETER = Pattern.compile("(?:default_KID=\"|\\bIV=|\\bKEYID=)[^\",\\s]+");
+    private static final Pattern ENCODING =
+            Pattern.compile("\\b(?:CODECS|codecs|width|height)=\"[^\"]*|\\bRESOLUTION=\\w+");
     private static final Pattern LINK = Pattern.compile("#EXT-X-KEY:.*URI=\"([A-Za-z]+:[^\"]*)");
     private static final int KEY_BYTES = 16;
 
-    private NamedKeys() {}
+    private SecondReading() {}
 
-    /** Reads them again, and throws {@link BadInput} unless they still name every key. For when all segments have been read. */
+    /** Reads them again, and throws {@link BadInput} unless they still say the same. For when all segments have been read. */
     static void check(PackageFiles source, List<Presentation> read) {
         // A window that still slides loses keys as it goes.
         List<Presentation> first = read.stream().filter(Presentation::isEnded).toList();
-        boolean hasKeys = copied(first).findAny().isPresent()
-                || !(found(first, PARAMETER).isEmpty() && found(first, LINK).isEmpty());
-        if (!hasKeys || source.has(Flag.SOURCE_VARIES)) {
+        if (first.isEmpty() || source.has(Flag.SOURCE_VARIES)) {
             return;
         }
         List<Presentation> now;
@@ -38,10 +40,14 @@ final class NamedKeys {
                     .map(top -> Presentation.read(source, top))
                     .toList();
         } catch (BadInput e) {
-            if (PackageFiles.isDenial(e) || PackageFiles.isMissing(e)) {
+            if (e.getCause() instanceof Refused refused && refused.mayHaveExpired()) {
                 return; // A manifest's URL may work only once.
             }
             throw e;
+        }
+        if (!timelines(now).containsAll(timelines(first))
+                || !found(now, ENCODING).containsAll(found(first, ENCODING))) {
+            throw SteadyReading.changedOrVaries(source.tops().getFirst().path());
         }
         if (!found(now, PARAMETER).containsAll(found(first, PARAMETER))
                 || !keys(source, now, first).containsAll(keys(source, first, now))) {
@@ -49,6 +55,19 @@ final class NamedKeys {
                     + " new URLs and cannot be read; publish it again, or give --source-varies if the source only signs"
                     + " the same keys anew");
         }
+    }
+
+    /** Each rendition's durations and ranges, whatever the renditions' order. */
+    private static Set<List<List<Long>>> timelines(List<Presentation> read) {
+        return read.stream()
+                .flatMap(one -> one.renditions().stream())
+                .map(one -> one.segments().stream().map(SecondReading::outline).toList())
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Long> outline(Segment segment) {
+        Reference file = segment.reference();
+        return List.of((long) segment.durationMs(), file == null ? 0 : file.offset(), file == null ? 0 : file.length());
     }
 
     /** The keys that one reading names otherwise than the other: each by its hash if it can be read, or else by its URL. */
