@@ -444,6 +444,49 @@ class SourceBytesTest extends PackageStage {
     }
 
     @Test
+    void aRangeWithoutALastByteGoesToItsFilesEnd() throws Exception {
+        write("all.mp4", "onetwo!");
+        Title title = publish(new Edition(write("m.mpd", """
+                <MPD><Period duration="PT4S"><AdaptationSet><Representation><BaseURL>all.mp4</BaseURL>
+                <SegmentList duration="2"><SegmentURL mediaRange="0-2"/><SegmentURL mediaRange="3-"/></SegmentList>
+                </Representation></AdaptationSet></Period></MPD>""")));
+
+        assertThat(inOrder(title, 2)).containsExactly("one", "two!");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<SegmentTemplate duration='2' media='$Number$.m4s' index='$Number$.side' bitstreamSwitching='v.side'/>",
+                "<SegmentList duration='2'><SegmentURL media='1.m4s' index='1.side' indexRange='0-9'/></SegmentList>"
+            })
+    void anMpdNamesNoFileThatTheTitleLacks(String addressing) throws Exception {
+        write("1.m4s", "video");
+        Edition edition = new Edition(write(
+                "m.mpd",
+                "<MPD><Period duration='PT2S'><AdaptationSet><Representation>" + addressing
+                        + "</Representation></AdaptationSet></Period></MPD>"));
+        publish(edition);
+
+        assertThat(cluster.text("show/m.mpd")).doesNotContain(".side", "indexRange");
+        assertThat(edition.notices()).singleElement().asString().contains("index");
+    }
+
+    @Test
+    void aDiscontinuityEndsAStretchThoughTheMapStays() throws Exception {
+        for (String name : List.of("i.mp4", "1.m4s", "2.m4s", "ad.m4s", "3.m4s")) {
+            write(name, name);
+        }
+        String cut = "#EXT-X-DISCONTINUITY\n";
+        Title title = publish(new Edition(write(
+                "v.m3u8", playlist("#EXT-X-MAP:URI=\"i.mp4\"\n", "1.m4s", "2.m4s", cut + "ad.m4s", cut + "3.m4s"))));
+
+        assertThat(Initialization.stretches(title, 2, cluster.stored::get))
+                .map(one -> one.segments().size())
+                .containsExactly(2, 1, 1);
+    }
+
+    @Test
     void anMpdMayHaveManySignedUrls() throws Exception {
         write("a.m4s", "video");
         String segment = "<SegmentURL media=\"a.m4s?" + "p=1&amp;".repeat(101) + "\"/>";

@@ -163,6 +163,15 @@ class SourceSecretsTest extends PackageStage {
         assertThat(cluster.text("show/m.mpd")).contains(cue, ">AAAA</cenc:pssh>");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"<Event contentEncoding=\"base64\">/DAl+A==</Event>", "<Event messageData=\"/DAl+A==\"/>"})
+    void aBinaryCuePassesUnderItsScheme(String event) throws Exception {
+        serveMpd("<EventStream schemeIdUri=\"urn:scte:scte35:2013:bin\">" + event + "</EventStream>", "");
+        publish(new Edition(input("/m.mpd")));
+
+        assertThat(cluster.text("show/m.mpd")).contains(event);
+    }
+
     @Test
     void filesAreNamedByTheirPlacesAndKeepAWellKnownExtension() throws Exception {
         serve(playlist("#EXT-X-MAP:URI=\"i.MP4\"\n", "low/a.m4s", "/b.aac?t=1", "get.php", "low/a.m4s"));

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -78,7 +77,7 @@ final class Sources {
     private final Map<Client, HttpSource> clients = new ConcurrentHashMap<>();
     private final Set<String> slowHosts = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Failure> failing = new ConcurrentHashMap<>();
-    private final Map<String, Semaphore> room = new ConcurrentHashMap<>();
+    private final ReadShares room = new ReadShares(MOST_READS_PER_HOST);
     private final LongAdder changed = new LongAdder();
     private final LongAdder unavailable = new LongAdder();
 
@@ -180,9 +179,8 @@ final class Sources {
             return null;
         }
         SourceLink link = found.links().getFirst();
-        Semaphore reads =
-                room.computeIfAbsent(link.location().url().getAuthority(), _ -> new Semaphore(MOST_READS_PER_HOST));
-        if (!reads.tryAcquire()) {
+        String host = link.location().url().getAuthority();
+        if (!room.tryTake(host)) {
             return null;
         }
         try {
@@ -200,7 +198,7 @@ final class Sources {
             }
             return null;
         } finally {
-            reads.release();
+            room.giveBack(host);
         }
     }
 

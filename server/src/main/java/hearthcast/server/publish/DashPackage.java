@@ -100,6 +100,10 @@ final class DashPackage {
         }
         renditions.values().forEach(one -> dropRepeats(one.segments()));
         mpd.notice().ifPresent(notices::add);
+        if (dropHints(mpd.root())) {
+            notices.add(mpd.path()
+                    + " loses its index and bitstreamSwitching attributes, whose files playing does not need.");
+        }
         if (renamed) {
             readdress();
         }
@@ -118,6 +122,22 @@ final class DashPackage {
                 isEnded);
     }
 
+    /** Removes the attributes that name files which are not published, and tells whether there were any. */
+    private static boolean dropHints(Element element) {
+        boolean any = false;
+        if (Xml.name(element).equals("SegmentTemplate") || Xml.name(element).equals("SegmentURL")) {
+            any = element.hasAttribute("index") || element.hasAttribute("bitstreamSwitching");
+            if (element.hasAttribute("index")) {
+                element.removeAttribute("indexRange");
+            }
+            List.of("index", "bitstreamSwitching").forEach(element::removeAttribute);
+        }
+        for (Element child : Xml.children(element)) {
+            any |= dropHints(child);
+        }
+        return any;
+    }
+
     /** A representation that is one file has all that comes before its segments, and so its index, as its initialisation. */
     private Passage passage(Representation one, @Nullable Reference initialization, List<Segment> listed) {
         Reference file = one.isOneFile() ? reference(one, one.file(), Kind.SEGMENT) : null;
@@ -129,7 +149,8 @@ final class DashPackage {
                 listed,
                 period.startMs(),
                 period.durationMs() == Mpd.UNKNOWN ? StatedStretch.UNKNOWN : period.startMs() + period.durationMs(),
-                -one.millisInPeriod(0));
+                -one.millisInPeriod(0),
+                0);
     }
 
     private List<Segment> ofFile(Representation one) {

@@ -10,6 +10,7 @@ import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Passage;
 import hearthcast.server.publish.Rendition.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,14 +84,23 @@ final class HlsPackage {
     private static Rendition rendition(Playlist entry, Playlist media) {
         List<Segment> segments = media.segments();
         List<Passage> passages = new ArrayList<>();
+        int[] breaks = new int[segments.size() + 1];
+        int at = 0;
+        for (Item item : media.items()) {
+            breaks[at] += item.line().tag().equals("EXT-X-DISCONTINUITY") ? 1 : 0;
+            at += item.line().isUri() ? 1 : 0;
+        }
+        Arrays.parallelPrefix(breaks, Integer::sum);
         long startMs = 0;
         for (int from = 0, to = 1; to <= segments.size(); to++) {
             Reference map = segments.get(from).initialization();
-            if (to == segments.size() || !Objects.equals(map, segments.get(to).initialization())) {
+            if (to == segments.size()
+                    || breaks[to] != breaks[from]
+                    || !Objects.equals(map, segments.get(to).initialization())) {
                 List<Segment> own = segments.subList(from, to);
                 long endMs =
                         startMs + own.stream().mapToLong(Segment::durationMs).sum();
-                passages.add(new Passage(map, own, startMs, endMs, StatedStretch.UNKNOWN));
+                passages.add(new Passage(map, own, startMs, endMs, StatedStretch.UNKNOWN, breaks[from]));
                 startMs = endMs;
                 from = to;
             }

@@ -16,11 +16,17 @@ import hearthcast.server.source.SourceAccess;
 import hearthcast.server.source.SourceAccess.Top;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -54,10 +60,43 @@ public final class InPlaceFiles implements Relister.Relisted {
         // A further top manifest may have had its name made up.
         List<Reference> named =
                 tops.getFirst().publicUrls() ? source.tops() : new PackageFiles(new Input(urls, access), false).tops();
+        NavigableSet<String> unmatched = topsOf(index);
+        List<Reference> lost = new ArrayList<>();
         for (int i = 0; i < named.size(); i++) {
-            boolean isSo = index.playlists().containsKey(named.get(i).path());
-            add(title, index, (isSo ? named : source.tops()).get(i));
+            Reference top = (index.playlists().containsKey(named.get(i).path()) ? named : source.tops()).get(i);
+            if (index.playlists().containsKey(top.path())) {
+                unmatched.remove(top.path());
+                add(title, index, top);
+            } else {
+                lost.add(top);
+            }
         }
+        // Another release gave those other names, so each is the one of the remaining tops that ends most like its URL.
+        for (Reference top : lost) {
+            String own = Objects.requireNonNull(top.url()).getPath();
+            String path = unmatched.stream()
+                    .max(Comparator.comparingInt(one -> sharedEnd(one, own)))
+                    .orElse(top.path());
+            unmatched.remove(path);
+            add(title, index, Reference.whole(Kind.PLAYLIST, path, top.url(), ""));
+        }
+    }
+
+    /** The paths of the manifests that no other lists. */
+    private static NavigableSet<String> topsOf(TitleIndex index) {
+        NavigableSet<String> tops = new TreeSet<>(index.playlists().keySet());
+        index.playlists().forEach((path, text) -> {
+            if (!TitleIndex.isMpd(text) && !text.contains("#EXTINF")) {
+                PublishedNames.read(path, text).references().forEach(listed -> tops.remove(listed.path()));
+            }
+        });
+        return tops;
+    }
+
+    private static int sharedEnd(String one, String other) {
+        return (int) IntStream.rangeClosed(1, Math.min(one.length(), other.length()))
+                .takeWhile(back -> one.charAt(one.length() - back) == other.charAt(other.length() - back))
+                .count();
     }
 
     private void add(int title, TitleIndex index, Reference top) {

@@ -79,7 +79,8 @@ final class ListedElements {
                 .mapToObj(element.getAttributes()::item)
                 .toList()) {
             String full = attribute.getNodeName();
-            if (!isListed(full, name)
+            if (!(isListed(full, name)
+                            || (full.matches("messageData|contentEncoding") && isBinaryCue(element, attribute)))
                     || (full.equals("value") && !STANDARD.matcher(scheme).matches())) {
                 leftOut.accept(full + " of " + name);
                 element.removeAttribute(full);
@@ -92,7 +93,7 @@ final class ListedElements {
             if (child instanceof Element inner && isListed(inner, element)) {
                 keep(inner, leftOut);
             } else if (!(child instanceof Text text
-                    && (WITH_TEXT.contains(name) || text.getData().isBlank()))) {
+                    && (WITH_TEXT.contains(name) || text.getData().isBlank() || isBinaryCue(element, text)))) {
                 leftOut.accept(child instanceof Element inner ? Xml.name(inner) : "the text of " + name);
                 element.removeChild(child);
             }
@@ -133,6 +134,13 @@ final class ListedElements {
         return Xml.name(element).matches("Signal|SpliceInfoSection|Binary")
                 && element.getParentNode() instanceof Element event
                 && Xml.name(event).equals("Event");
+    }
+
+    /** The same in base64, as an event's text or attribute. */
+    private static boolean isBinaryCue(Element event, Node data) {
+        return event.getParentNode() instanceof Element stream
+                && stream.getAttribute("schemeIdUri").matches("(?is)\\s*urn:scte:scte35:.*")
+                && data.getNodeValue().matches("[A-Za-z0-9+/=\\s]*");
     }
 
     private static List<Node> childrenOf(Element element) {

@@ -28,8 +28,11 @@ final class ListedTags {
             "ID TYPE DURATION ELAPSED ELAPSEDTIME TIME TIMEFROMSIGNAL SCTE35 CUE CUE-OUT CUE-IN"
                     + " BREAKID CAID UPID SEGNE BLACKOUT";
 
-    /** A number, a date, a range or a word. */
-    private static final Pattern PLAIN = Pattern.compile("[\\w.:+-]*(?: [0-9][\\w.:+-]*|\\s*@\\s*\\w*)?");
+    /** A number, a range or a word. */
+    private static final Pattern PLAIN = Pattern.compile("[\\w.:+-]*(?:\\s*@\\s*\\w*)?");
+
+    /** In any of ISO 8601's spellings, and those with spaces. */
+    private static final Pattern DATE = Pattern.compile("(?i)[0-9][0-9:.,TW +-]*+(?:Z|(?:UTC|GMT)[0-9:+-]*+)?");
 
     private static final Pattern SECONDS = Pattern.compile("[-+]?[0-9.]*(?:[eE][-+]?[0-9]+)?");
 
@@ -55,9 +58,10 @@ final class ListedTags {
                     forms("INF", SECONDS, ""),
                     forms(
                             "VERSION TARGETDURATION MEDIA-SEQUENCE DISCONTINUITY-SEQUENCE PLAYLIST-TYPE ALLOW-CACHE"
-                                    + " BITRATE BYTERANGE PROGRAM-DATE-TIME",
+                                    + " BITRATE BYTERANGE",
                             PLAIN,
                             ""),
+                    forms("PROGRAM-DATE-TIME", DATE, ""),
                     forms("START", NOTHING, "TIME-OFFSET PRECISE"),
                     forms("SERVER-CONTROL", NOTHING, "HOLD-BACK"),
                     forms("SKIP", NOTHING, "SKIPPED-SEGMENTS"),
@@ -100,7 +104,10 @@ final class ListedTags {
         }
         String tag = line.tag().startsWith("EXTM3U") ? "EXTM3U" : line.tag();
         Form form = FORMS.get(tag);
-        if (form == null || (tag.equals("EXT-X-SESSION-DATA") && line.uri() == null)) {
+        if (form == null
+                // Part of a date is another date.
+                || (form.value == DATE && !DATE.matcher(line.value()).matches())
+                || (tag.equals("EXT-X-SESSION-DATA") && line.uri() == null)) {
             if (!tag.isEmpty()) {
                 leftOut.accept(tag.split("[^\\w-]", 2)[0]);
             }
@@ -110,6 +117,12 @@ final class ListedTags {
         Matcher value = form.value.matcher(line.value());
         if (value.lookingAt() && !value.group().isEmpty()) {
             parts.add(value.group());
+        }
+        boolean isCut = !line.value().equals(String.join("", parts));
+        if (isCut
+                && !tag.matches("EXTINF|EXTM3U")
+                && (form.attributes.isEmpty() || !line.value().contains("="))) {
+            leftOut.accept("the rest of " + tag);
         }
         Set<String> seen = new HashSet<>("NONE".equals(line.attribute("METHOD")) ? Set.of("URI") : Set.of());
         for (Matcher one = ATTRIBUTE.matcher(form.attributes.isEmpty() ? "" : line.value()); one.find(); ) {

@@ -56,6 +56,11 @@ interface Locator {
         return false;
     }
 
+    /** Where a range that has no last byte ends. Without a source, that is as far as any file goes. */
+    default long sizeOf(Reference file) {
+        return Long.MAX_VALUE;
+    }
+
     /** Tells the operator, once. */
     default void tell(String notice) {}
 

@@ -102,7 +102,8 @@ final class PackageFiles {
     }
 
     Locator locator(Reference manifest, Content content) {
-        return new PackageLocator(folder, web, manifest.path(), content.url);
+        return new PackageLocator(
+                folder, web, manifest.path(), content.url, file -> stat(file).size());
     }
 
     /** Hears of what players do not get because it may hold a token. */
@@ -118,6 +119,11 @@ final class PackageFiles {
                 throw bad(tokens.areIn(path) ? "A manifest's name" : path, SourceTokens.REFUSAL, null);
             }
         });
+    }
+
+    /** See {@link WebFolder#onSegmentsOf}. */
+    void onSegmentsOf(int durationMs) {
+        web.onSegmentsOf(durationMs);
     }
 
     WebNames names() {

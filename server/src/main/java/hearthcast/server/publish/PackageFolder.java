@@ -24,22 +24,24 @@ import org.jspecify.annotations.Nullable;
 final class PackageFolder {
     private final Path parent;
     private final Path asGiven;
+    private final boolean isLive;
 
     /** Null until the folder has been there. */
     private volatile @Nullable Path real;
 
-    /** @param mayComeLater whether an encoder may have yet to make the folder */
-    PackageFolder(Path manifest, boolean mayComeLater) {
+    /** @param isLive whether an encoder may have yet to make the folder, or may lead its path to another */
+    PackageFolder(Path manifest, boolean isLive) {
         Path above = manifest.toAbsolutePath().getParent();
         if (above == null || Files.isDirectory(manifest)) {
             throw new BadInput(manifest + " is a folder; name its playlist, or use --library");
         }
+        this.isLive = isLive;
         parent = above;
         asGiven = above.normalize();
         try {
             real = above.toRealPath();
         } catch (IOException e) {
-            if (!mayComeLater || !(e instanceof NoSuchFileException)) {
+            if (!isLive || !(e instanceof NoSuchFileException)) {
                 throw new BadInput(manifest + ": no such file", e);
             }
         }
@@ -76,7 +78,7 @@ final class PackageFolder {
     }
 
     boolean exists(Found file) {
-        return file.path().indexOf('\0') < 0 && Files.isRegularFile(locate(file.path()));
+        return file.path().indexOf('\0') < 0 && Files.isRegularFile(locate(root(), file.path()));
     }
 
     Stat stat(String path) throws IOException {
@@ -121,18 +123,17 @@ final class PackageFolder {
         if (path.indexOf('\0') >= 0) {
             throw new NoSuchFileException(path);
         }
-        if (real == null) {
-            real = parent.toRealPath();
-        }
-        Path file = locate(path).toRealPath();
-        if (!file.startsWith(root())) {
+        Path root = isLive ? parent.toRealPath() : root();
+        real = root;
+        Path file = locate(root, path).toRealPath();
+        if (!file.startsWith(root)) {
             throw new BadInput(path + " links to a file outside the playlist's folder");
         }
         return file;
     }
 
     /** Through a URI, because a plain string cannot name a non-ASCII file in the POSIX locale. */
-    private Path locate(String path) {
-        return root().resolve(Path.of("/").relativize(Path.of(URI.create("file:///" + Uris.encodePath(path)))));
+    private static Path locate(Path root, String path) {
+        return root.resolve(Path.of("/").relativize(Path.of(URI.create("file:///" + Uris.encodePath(path)))));
     }
 }

@@ -7,6 +7,7 @@ import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ record PackageLocator(
         @Nullable PackageFolder folder,
         WebFolder web,
         String from,
-        @Nullable URI url) implements Locator {
+        @Nullable URI url,
+        ToLongFunction<Reference> sizes) implements Locator {
     @Override
     public Found locate(String uri, Kind kind, boolean ranged) {
         if (folder == null || url != null || isUrl(uri)) {
@@ -51,6 +53,11 @@ record PackageLocator(
     @Override
     public boolean isPrivate() {
         return web.input().isPrivate();
+    }
+
+    @Override
+    public long sizeOf(Reference file) {
+        return sizes.applyAsLong(file);
     }
 
     @Override

@@ -73,7 +73,8 @@ record PlayOrders(PackageFiles source, Function<Reference, Collection<Piece>> pi
     /** Whether there is nothing to leave out between them. */
     private static boolean runsInto(Passage one, Passage next, Set<Passage> interrupted) {
         return !one.isPeriod()
-                || (Math.abs(next.startMs() - one.endMs()) <= SLIVER_MS
+                ? one.breaks() == next.breaks()
+                : (Math.abs(next.startMs() - one.endMs()) <= SLIVER_MS
                         && !skips(List.of(one, next))
                         && (!(interrupted.contains(one) || interrupted.contains(next))
                                 || filesOf(one).equals(filesOf(next))));

@@ -16,9 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 record Rendition(
         List<Segment> segments, @Nullable Grade grade, FileRole role, List<Passage> passages, Set<Segment> spares) {
-    /** Segments that follow one initialisation, with the times of a {@link StatedStretch}. */
+    /**
+     * Segments that follow one initialisation, with the times of a {@link StatedStretch}.
+     *
+     * @param breaks how many of a playlist's discontinuities come before them
+     */
     record Passage(
-            @Nullable Reference initialization, List<Segment> segments, long startMs, long endMs, long mediaStartMs) {
+            @Nullable Reference initialization,
+            List<Segment> segments,
+            long startMs,
+            long endMs,
+            long mediaStartMs,
+            int breaks) {
         boolean isPeriod() {
             return mediaStartMs != StatedStretch.UNKNOWN;
         }

@@ -40,7 +40,7 @@ final class Representation {
     /** A browser can still count from 1970 in it. */
     private static final long FINEST_TIMESCALE = 1_000_000;
 
-    private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})-([0-9]{1,15})");
+    private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})-([0-9]{1,15})?");
 
     /**
      * A segment's place on the timeline, in the representation's timescale.
@@ -58,7 +58,7 @@ final class Representation {
      * Bytes as the manifest names them.
      *
      * @param uri relative to the manifest
-     * @param range FIRST-LAST, or empty
+     * @param range FIRST-LAST, FIRST- or empty
      */
     record Address(String uri, String range) {}
 
@@ -553,11 +553,16 @@ final class Representation {
             return whole;
         }
         Matcher range = RANGE.matcher(address.range);
-        if (!range.matches() || Long.parseLong(range.group(2)) < Long.parseLong(range.group(1))) {
+        if (!range.matches()) {
             throw bad("the range " + address.range + " is not FIRST-LAST");
         }
         long first = Long.parseLong(range.group(1));
-        return whole.narrow(first, Long.parseLong(range.group(2)) + 1 - first, where());
+        long end = range.group(2) == null ? mpd.locator().sizeOf(whole) : Long.parseLong(range.group(2)) + 1;
+        if (end <= first) {
+            throw bad("the range " + address.range
+                    + (range.group(2) == null ? " begins past its file's end" : " is not FIRST-LAST"));
+        }
+        return whole.narrow(first, end - first, where());
     }
 
     /** The children of this name of the nearest addressing element that has any. */

@@ -36,6 +36,7 @@ final class SegmentGate {
 
     /** @param first the number of the first of them */
     void onListed(long first, List<Segment> listed) {
+        listed.stream().mapToInt(Segment::durationMs).max().ifPresent(source::onSegmentsOf);
         newest = first + listed.size() - 1;
         witnesses = listed.reversed().stream()
                 .flatMap(one -> Stream.ofNullable(one.reference()))

@@ -38,8 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class WebFolder {
     static final Patience ON_DEMAND = new Patience(Duration.ofSeconds(20), 30, 6);
 
-    /** A live stream's next poll is its next try, and its other rungs are waiting. */
-    static final Patience LIVE = new Patience(Duration.ofSeconds(3), 4, 1);
+    /** A live stream's next poll is its next try. Its stall holds until {@link #onSegmentsOf} gives one. */
+    static final Patience LIVE = new Patience(Duration.ofSeconds(10), 4, 1);
+
+    private static final long LEAST_LIVE_STALL_MS = 3000;
 
     private static final int SAMPLE_BYTES = 32 << 10;
 
@@ -82,6 +84,12 @@ final class WebFolder {
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
         this.names = new WebNames(input.secret(), this::looks);
+    }
+
+    /** Players keep up with a live source that answers within a segment's time, and a longer wait only holds its rung up. */
+    void onSegmentsOf(int durationMs) {
+        http.setStall(Duration.ofMillis(
+                Math.clamp(durationMs, LEAST_LIVE_STALL_MS, ON_DEMAND.stall().toMillis())));
     }
 
     void tellTo(Consumer<String> listener) {

@@ -125,6 +125,11 @@ public final class HttpSource {
         access.session().ownQueries().forEach(mirrors::keepFromOthers);
     }
 
+    /** Gives later requests this {@link Patience#stall}. */
+    public void setStall(Duration stall) {
+        client.setStall(stall);
+    }
+
     /** The URLs of folders, or of files, that hold the same bytes. */
     public void addMirrors(List<String> group) {
         mirrors.add(group);

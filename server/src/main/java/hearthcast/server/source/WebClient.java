@@ -19,6 +19,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,12 +46,12 @@ final class WebClient {
     private static final Map<String, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
     private final SourceAccess access;
-    private final Patience patience;
     private final Cookies cookies;
 
     /** The manifests whose answers set cookies. */
     private final Set<URI> entrances;
 
+    private volatile Patience patience;
     private long enteredMs;
 
     WebClient(SourceAccess access, Patience patience) {
@@ -61,6 +62,11 @@ final class WebClient {
         if (!access.authorities().isEmpty()) {
             client(); // Refuses bad ones at once.
         }
+    }
+
+    void setStall(Duration stall) {
+        Patience before = patience;
+        patience = new Patience(stall, before.stallsForWhole(), before.tries());
     }
 
     SourceAccess.Session session(Mirrors mirrors) {

@@ -5,11 +5,17 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.source.Cdn;
+import hearthcast.server.source.SourceAccess.Top;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class InPlaceLinksTest {
@@ -28,6 +34,30 @@ class InPlaceLinksTest {
             assertThat(edition.parts().stream().map(Edition.Part::location).filter(Objects::nonNull))
                     .map(location -> location.url())
                     .containsExactly(cdn.url("/a.ts?token=top"), cdn.url("/ad.ts?sig=own"));
+        }
+    }
+
+    @Test
+    void aFurtherTopIsFoundUnderTheNameThatAnEarlierReleaseGaveIt() throws IOException {
+        String list = "#EXTM3U\n#EXTINF:2,\na.ts\n";
+        String mpd = """
+                <MPD><Period duration="PT2S"><AdaptationSet><Representation id="v">
+                <SegmentTemplate duration="2" media="$Number$.m4s"/></Representation></AdaptationSet></Period></MPD>""";
+        String folder = "hearthcast-files/127.0.0.1_9000/film/dash/";
+        TitleIndex index = new TitleIndex(
+                "v.m3u8",
+                Map.of("v.m3u8", list, folder + "m.mpd", mpd),
+                Map.of(folder + "1.m4s", List.of(new Piece(0, 6, 3, 0))),
+                List.of());
+        try (Cdn cdn = new Cdn()) {
+            cdn.script = ask -> ok(Map.of("v.m3u8", list, "m.mpd", mpd).getOrDefault(ask.name(), media(ask.name())));
+            List<Top> tops = Stream.of("/film/hls/v.m3u8", "/film/dash/m.mpd")
+                    .map(path -> new Top(cdn.url(path), "OPEN_FILES", false))
+                    .toList();
+
+            assertThat(InPlaceFiles.list(0, index, cdn.access().withTops(tops)).read(SegmentKey.of(0, 3, 0)))
+                    .asString()
+                    .isEqualTo(media("1.m4s"));
         }
     }
 

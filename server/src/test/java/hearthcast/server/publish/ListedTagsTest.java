@@ -48,6 +48,15 @@ class ListedTagsTest {
         assertThat(kept(date)).isEqualTo(date);
     }
 
+    @Test
+    void aDatePassesWholeOrNotAtAll() {
+        for (String date :
+                List.of("2027-03-01T20:15:00,480+09:00", "2027-03-01 20:15:00.480 +0900", "20270301T111500Z")) {
+            assertThat(kept("#EXT-X-PROGRAM-DATE-TIME:" + date)).endsWith(":" + date);
+        }
+        assertThat(kept("#EXT-X-PROGRAM-DATE-TIME:2027-03-01T20:15:00 Tokyo")).isEmpty();
+    }
+
     private static String kept(String line) {
         PlaylistLine kept = ListedTags.kept(new PlaylistLine(1, line), value -> value, _ -> {});
         return Objects.requireNonNullElse(kept, new PlaylistLine(1, "")).text();
