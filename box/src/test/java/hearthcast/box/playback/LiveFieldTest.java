@@ -281,7 +281,11 @@ class LiveFieldTest extends CdnStage {
                 ok(list(nowMs / 2000, 0, "#EXT-X-MAP:URI=\"init.mp4?v=1\"\n")
                         .replace("#EXTINF:2,\ns-502", "#EXT-X-MAP:URI=\"init.mp4?v=2\"\n#EXTINF:2,\ns-502"));
             case "init.mp4" ->
-                ask.query().equals("v=2") && !hasFailed.getAndSet(true) ? status(503) : ok(media(ask.query()));
+                ask.query().isEmpty()
+                        ? status(404)
+                        : ask.query().equals("v=2") && !hasFailed.getAndSet(true)
+                                ? status(503)
+                                : ok(media(ask.query()));
             default -> segment(ask);
         };
         start("/v.m3u8");
