@@ -79,14 +79,19 @@ final class Reassembly {
         SortedMap<Integer, byte[]> after = early.subMap(position, parity.to());
         int gapEnd = after.isEmpty() ? parity.to() : after.firstKey();
         int reached = gapEnd;
+        // A slice may be here beside a part of itself, which must not be folded twice.
+        SortedMap<Integer, byte[]> chain = new TreeMap<>();
         for (Map.Entry<Integer, byte[]> each : after.entrySet()) {
-            reached += each.getKey() == reached ? each.getValue().length : 0;
+            if (each.getKey() == reached) {
+                chain.put(reached, each.getValue());
+                reached += each.getValue().length;
+            }
         }
         if (gapEnd - position > parity.width() || reached != parity.to()) {
             return false;
         }
         parities.remove(parity.from());
-        after.forEach((at, bytes) -> parity.fold(at, bytes, 0, bytes.length));
+        chain.forEach((at, bytes) -> parity.fold(at, bytes, 0, bytes.length));
         for (int at = parity.from(); at < position; at++) {
             parity.fold(at, past, at % Parity.MOST_BYTES, 1);
         }
