@@ -81,17 +81,17 @@ final class Candidates {
     }
 
     /**
-     * Whether bytes between the two stay in one house, and so earn nothing. Homes that sit directly on a carrier's own range have one
-     * router too, but are neighbours, and so are two with different prefixes whose router is not known. Homes on the shard's loopback are a trial on one machine, whose IPv6 address they all share.
+     * Whether bytes between the two are known to stay in one house, and so earn nothing. A router that either cannot name is no
+     * evidence. Homes that sit directly on a carrier's own range have one router too, but are neighbours. Homes on the shard's
+     * loopback are a trial on one machine.
      */
     boolean isOneHouseholdWith(Candidates other) {
-        if (ipv6High != 0 && ipv6High == other.ipv6High) {
-            return !Address.isLoopback(address);
-        }
-        boolean isGuess = routerTag == 0 || other.routerTag == 0;
-        return sharesRouterWith(other)
-                && !(isGuess && ipv6High != 0 && other.ipv6High != 0)
+        boolean sharePrefix = ipv6High != 0 && ipv6High == other.ipv6High;
+        boolean shareRouter = routerTag != 0
+                && routerTag == other.routerTag
+                && sharesNatWith(other)
                 && !isCarriers(Address.ipv4(lan));
+        return (sharePrefix || shareRouter) && !Address.isLoopback(address);
     }
 
     private static boolean isCarriers(int ip) {

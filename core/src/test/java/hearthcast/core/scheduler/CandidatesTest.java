@@ -39,7 +39,28 @@ class CandidatesTest {
                 .isFalse();
     }
 
+    @Test
+    void aRouterThatEitherCannotNameMakesNoHousehold() {
+        for (int otherTag : new int[] {0, 1}) {
+            assertThat(home(PUBLIC, PRIVATE, 0, 0).isOneHouseholdWith(home(PUBLIC, PRIVATE + 1, otherTag, 0)))
+                    .isFalse();
+            assertThat(home(PUBLIC, PRIVATE, otherTag, 0).isOneHouseholdWith(home(PUBLIC, PRIVATE + 1, 0, 0)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aTrialOnTheIpv6LoopbackEarnsThoughItsMachineHasARouter() {
+        long loopback = Address.of(0, 1, 4_000);
+        assertThat(seenAt(loopback, PRIVATE, 1, 0).isOneHouseholdWith(seenAt(loopback + 1, PRIVATE, 1, 0)))
+                .isFalse();
+    }
+
     private static Candidates home(int seen, int lan, int routerTag, long prefix) {
+        return seenAt(Address.of(seen, 4_000), lan, routerTag, prefix);
+    }
+
+    private static Candidates seenAt(long address, int lan, int routerTag, long prefix) {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[CandidatesEncoder.ENCODED_LENGTH]);
         CandidatesEncoder says = new CandidatesEncoder().wrap(buffer, 0);
         Fields.write(
@@ -47,7 +68,7 @@ class CandidatesTest {
                 says.router(Router.PORT_RESTRICTED).routerTag(routerTag).lan());
         says.ipv6().high(prefix).low(prefix == 0 ? 0 : lan);
         Candidates home = new Candidates();
-        home.read(new CandidatesDecoder().wrap(buffer, 0), Address.of(seen, 4_000));
+        home.read(new CandidatesDecoder().wrap(buffer, 0), address);
         return home;
     }
 }
