@@ -1,11 +1,18 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.Uris;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes the playlists of an automatic stream. They are those of a ladder's top rung, with {@link Target#AUTO} before each name. */
 final class AutoPlaylists {
@@ -13,52 +20,90 @@ final class AutoPlaylists {
 
     private AutoPlaylists() {}
 
-    /**
-     * A top playlist with an automatic stream for each ladder that can have one for this player. Those come first, since
-     * players start with the first, and claim one bit a second more than the top rung, since players climb to the highest.
-     *
-     * @param keepsRungs whether the published variants stay, for a menu of qualities, a small screen or a weak home network
-     */
-    static Document top(Document published, String path, Rungs rungs, Request request, boolean keepsRungs) {
-        StringBuilder before = new StringBuilder();
-        StringBuilder added = new StringBuilder();
-        StringBuilder after = new StringBuilder();
-        PlaylistLine variant = null;
-        for (PlaylistLine line : PlaylistLine.split(published.text())) {
-            boolean isVariant = line.tag().equals("EXT-X-STREAM-INF");
-            variant = isVariant ? line : variant;
-            if (variant != null && line.isUri() && suits(Rungs.resolve(path, line.text()), rungs, request)) {
-                added.append(justAbove(variant))
-                        .append('\n')
-                        .append(automatic(line.text()))
-                        .append('\n');
-            }
-            if (keepsRungs || !(isVariant || line.isUri())) {
-                (variant == null ? before : after).append(line.text()).append('\n');
-            }
+    /** @param ladder its top track, or -1 */
+    private record Variant(PlaylistLine tag, PlaylistLine uri, int ladder) {
+        /** A rung with another codec, as of its sound, may be the only one that a player can decode. */
+        boolean standsFor(Variant other) {
+            return ladder == other.ladder && codecs().equals(other.codecs());
         }
-        return added.isEmpty()
-                ? published
-                : Document.of(before.append(added).append(after).toString());
+
+        private Set<String> codecs() {
+            return Stream.of(Objects.requireNonNullElse(tag.attribute("CODECS"), "")
+                            .split(",", -1))
+                    .map(codec -> codec.strip().split("\\.", 2)[0])
+                    .collect(Collectors.toSet());
+        }
     }
 
-    static Document media(Document published) {
+    /**
+     * A top playlist with an automatic stream for each ladder that can have one for this player. Each comes before its ladder, since
+     * players start with the first, and claims one bit a second more than the top rung, since players climb to the highest.
+     * Other ladders stay as they were published.
+     *
+     * @param keepsRungs whether its ladder's variants stay too, for a menu of qualities, a small screen or a weak home network
+     */
+    static Document top(Document published, String path, Rungs rungs, Player player, boolean keepsRungs) {
+        List<PlaylistLine> lines = PlaylistLine.split(published.text());
+        List<Variant> variants = new ArrayList<>();
+        List<Variant> tops = new ArrayList<>();
+        PlaylistLine tag = null;
+        for (PlaylistLine line : lines) {
+            tag = line.tag().equals("EXT-X-STREAM-INF") ? line : tag;
+            if (tag != null && line.isUri()) {
+                String playlist = Rungs.resolve(path, line.text());
+                variants.add(new Variant(tag, line, rungs.ladderOf(playlist)));
+                if (rungs.isOffered(playlist, player)) {
+                    tops.add(variants.getLast());
+                }
+            }
+        }
+        Map<PlaylistLine, String> before = new HashMap<>();
+        Set<PlaylistLine> replaced = new HashSet<>();
+        for (Variant top : tops) {
+            Variant first = variants.stream()
+                    .filter(each -> each.ladder == top.ladder)
+                    .findFirst()
+                    .orElseThrow();
+            before.merge(first.tag, justAbove(top.tag) + "\n" + automatic(top.uri.text()) + "\n", String::concat);
+            variants.stream().filter(top::standsFor).forEach(rung -> replaced.addAll(List.of(rung.tag, rung.uri)));
+        }
         StringBuilder text = new StringBuilder();
+        for (PlaylistLine line : lines) {
+            text.append(before.getOrDefault(line, ""));
+            if (keepsRungs || !replaced.contains(line)) {
+                text.append(line.text()).append('\n');
+            }
+        }
+        return tops.isEmpty() ? published : Document.of(text.toString());
+    }
+
+    /**
+     * A live ladder can stop being fit to mix, while a segment's URL must never change. So each segment there keeps its published
+     * URL only if it cannot be sent whole behind its initialisation: it is a range of a file, or an MP4 that is encrypted or that
+     * the player would fail on.
+     */
+    static Document media(Document published, String path, Rungs rungs, Player player) {
+        if (!rungs.mayBeFollowed(path, player)) {
+            return published;
+        }
+        StringBuilder text = new StringBuilder();
+        boolean isRange = false;
+        boolean isMp4 = false;
+        boolean isEncrypted = false;
         for (PlaylistLine line : PlaylistLine.split(published.text())) {
+            switch (line.tag()) {
+                case "EXT-X-BYTERANGE" -> isRange = true;
+                case "EXT-X-MAP" -> isMp4 = true;
+                case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
+                default -> {}
+            }
             boolean isOurs = line.isUri() && Uris.isPlainRelative(line.text().strip());
-            text.append(isOurs ? automatic(line.text()) : line.text()).append('\n');
+            boolean canBeSent = !isRange && !(isMp4 && isEncrypted) && player.takesMixedRungs(isMp4);
+            text.append(isOurs && canBeSent ? automatic(line.text()) : line.text())
+                    .append('\n');
+            isRange &= !line.isUri();
         }
         return Document.of(text.toString());
-    }
-
-    /** A range of a file means other bytes on every rung. */
-    private static boolean suits(String playlist, Rungs rungs, Request request) {
-        String text = rungs.index().playlists().getOrDefault(playlist, "");
-        List<Piece> last = rungs.lastOf(playlist);
-        return !last.isEmpty()
-                && rungs.isSeamlessTop(last.getFirst().track())
-                && !text.contains("BYTERANGE")
-                && request.player().takesMixedRungs(text.contains(Rungs.MAP));
     }
 
     private static String justAbove(PlaylistLine variant) {

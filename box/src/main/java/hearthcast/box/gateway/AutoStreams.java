@@ -31,9 +31,14 @@ final class AutoStreams {
         if (found instanceof Found.Text(Document document, String query)) {
             if (document.listsPlaylists() && (isAuto || (request.isOfferedAuto() && !hasFallback))) {
                 Rungs rungs = rungs(title, request);
-                return new Found.Text(AutoPlaylists.top(document, target.path(), rungs, request, !isAuto), query);
+                return new Found.Text(
+                        AutoPlaylists.top(document, target.path(), rungs, request.player(), !isAuto), query);
             }
-            return isAuto && !document.isXml() ? new Found.Text(AutoPlaylists.media(document), query) : found;
+            return isAuto && !document.isXml()
+                    ? new Found.Text(
+                            AutoPlaylists.media(document, target.file(), rungs(title, request), request.player()),
+                            query)
+                    : found;
         }
         if (isAuto && found instanceof Found.Redirect redirect) {
             return new Found.Redirect(redirect.status(), AutoPlaylists.automatic(redirect.location()));

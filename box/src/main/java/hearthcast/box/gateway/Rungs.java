@@ -41,8 +41,29 @@ record Rungs(Title title, TitleIndex index) {
                 && index.rungs().stream().anyMatch(rung -> rung.track() == track && rung.isSeamless());
     }
 
+    /** Whether this player gets an automatic stream for a media playlist. A range of a file means other bytes on every rung. */
+    boolean isOffered(String playlist, Player player) {
+        String text = index.playlists().getOrDefault(playlist, "");
+        List<Piece> last = lastOf(playlist);
+        return !last.isEmpty()
+                && isSeamlessTop(last.getFirst().track())
+                && !text.contains("BYTERANGE")
+                && player.takesMixedRungs(text.contains(MAP));
+    }
+
+    /** Whether it does, or may have done earlier in a channel. A playlist without a top one has no ladder. */
+    boolean mayBeFollowed(String playlist, Player player) {
+        return title.live() ? !playlist.equals(index.entry()) : isOffered(playlist, player);
+    }
+
+    /** The top track of a media playlist's ladder, or -1. */
+    int ladderOf(String playlist) {
+        List<Piece> last = lastOf(playlist);
+        return last.isEmpty() ? -1 : title.top(last.getFirst().track());
+    }
+
     /** The pieces of a media playlist's last segment. None if it lists no such file. */
-    List<Piece> lastOf(String playlist) {
+    private List<Piece> lastOf(String playlist) {
         String text = index.playlists().getOrDefault(playlist, "");
         return PlaylistLine.split(text.substring(Math.max(0, text.lastIndexOf("#EXTINF")))).stream()
                 .filter(PlaylistLine::isUri)

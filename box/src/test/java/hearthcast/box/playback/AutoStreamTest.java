@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.hls.Browser;
 import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.format.Framing;
 import hearthcast.server.publish.LiveStream;
@@ -228,6 +229,48 @@ class AutoStreamTest {
                     : 0;
         }
         assertThat(framed).isBetween(1, 2_999);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", MP4, "-hls_flags single_file"})
+    void aLonePlaylistIsAsPublishedAtTheSecondUrl(String options) throws Exception {
+        encode(options);
+        cluster.publish(folder.resolve("v0/index.m3u8"), "show");
+
+        assertThat(cluster.text("show/hearthcast-auto-index.m3u8")).isEqualTo(cluster.text("show/index.m3u8"));
+    }
+
+    @Test
+    void aLiveRungsByteRangesKeepTheirFile() throws Exception {
+        encode("-hls_flags single_file+omit_endlist");
+        LiveStream stream = new LiveStream(folder.resolve("master.m3u8"), 60_000, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        stream.poll(cluster, 1_000_000);
+
+        assertThat(cluster.text("tv/v0/hearthcast-auto-index.m3u8"))
+                .contains("#EXTINF")
+                .doesNotContainPattern("BYTERANGE.*\\n.*hearthcast-auto");
+    }
+
+    @Test
+    void aLadderThatCannotBeMixedStaysInItsPlaceBesideOneThatCan() throws Exception {
+        Ffmpeg.run(
+                folder,
+                Ffmpeg.source(SEGMENTS) + Ffmpeg.CODECS
+                        + "-map 0 -map 0 -map 1 -map 1 -map 1 -map 1 -b:v:0 240k -b:v:1 60k -bf:v:0 2 -b:a:2 64k -b:a:3 32k"
+                        + " -f hls -hls_time 1 -hls_list_size 0 -master_pl_name master.m3u8 -var_stream_map",
+                "v:0,a:0 v:1,a:1 a:2 a:3",
+                "v%v/index.m3u8");
+        cluster.publish(folder.resolve("master.m3u8"), "show");
+
+        assertThat(links("show/hearthcast-auto-master.m3u8", PAGE))
+                .map(Uris::path)
+                .containsExactly("show/v0/index.m3u8", "show/v1/index.m3u8", "show/v2/hearthcast-auto-index.m3u8");
+        assertThat(links("show/master.m3u8", PAGE))
+                .hasSize(5)
+                .first()
+                .asString()
+                .startsWith("show/v0/index.m3u8");
     }
 
     private static byte[] damaged(byte[] whole, Random random) {
