@@ -81,7 +81,11 @@ final class IndexNews {
         return haveStopped ? look(TrackLayout.INDEX_TRACK, patience, asksShard) : failure;
     }
 
-    /** Reads the last that was fetched up to this number, or a newer one. */
+    boolean hasUnread(int upTo) {
+        return unread.floorKey(upTo) != null;
+    }
+
+    /** Reads the last that is {@linkplain #hasUnread unread} up to this number, or a newer one. */
     Contents read(int upTo, Patience patience) throws Unavailable, InterruptedException {
         Arrival arrival = Objects.requireNonNull(unread.floorEntry(upTo)).getValue();
         int number = SegmentKey.sequence(arrival.fetched.segment());

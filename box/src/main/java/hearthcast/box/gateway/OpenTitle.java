@@ -18,7 +18,7 @@ final class OpenTitle {
     /** A player asks for its audio, video and subtitles together. They share a failure, or a shard's word. */
     private static final long FRESH_NS = Duration.ofMillis(200).toNanos();
 
-    /** After this long without news, or word from a scheduler, an old live playlist would only hide the outage from the player. */
+    /** After this long without a new index, or word that there is none, an old live playlist would only hide the outage from the player. */
     private static final long STALE_NS = Duration.ofSeconds(15).toNanos();
 
     private static final long MOST_BETWEEN_DOUBTS_NS = Duration.ofMinutes(1).toNanos();
@@ -44,6 +44,7 @@ final class OpenTitle {
     private volatile @Nullable Contents index;
     private volatile @Nullable Unavailable newerIsMissing;
     private long certainNs;
+    private long lookedNs;
     private volatile long confirmedNs;
     private @Nullable Unavailable failure;
     private long failedNs;
@@ -60,6 +61,7 @@ final class OpenTitle {
         this.clockNs = clockNs;
         movedNs = clockNs.getAsLong();
         certainNs = movedNs - FRESH_NS;
+        lookedNs = movedNs;
         this.title = title;
         this.mpds = mpds;
         this.segmentNs = TimeUnit.MILLISECONDS.toNanos(title.tracks().getFirst().segmentMs());
@@ -157,21 +159,25 @@ final class OpenTitle {
                             : indexes.load(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, 0), patience));
         }
         boolean hasJustAsked =
-                need == Need.CERTAIN ? clockNs.getAsLong() - certainNs < FRESH_NS : confirmedNs - askedNs > 0;
-        if (!title.live() || hasJustAsked) {
+                need == Need.CERTAIN ? clockNs.getAsLong() - certainNs < FRESH_NS : lookedNs - askedNs > 0;
+        if (!title.live() || (hasJustAsked && !isStale())) {
             return known;
         }
         try {
             newerIsMissing = news.look(patience, need == Need.CERTAIN);
-            // If the newer index cannot be had, this one is still the newest that can.
-            confirmedNs = clockNs.getAsLong();
+            lookedNs = clockNs.getAsLong();
             if (need != Need.LAGGING) {
                 lag.end();
             }
             int edge = need == Need.LAGGING
-                    ? lag.shown(news.newest(), playback.surplusUs(), confirmedNs / 1_000)
+                    ? lag.shown(news.newest(), playback.surplusUs(), lookedNs / 1_000)
                     : news.newest();
-            return edge > news.sequence() ? showNewer(edge, patience) : known;
+            if (news.hasUnread(edge)) {
+                return showNewer(edge, patience);
+            }
+            requireNewest();
+            confirmedNs = lookedNs;
+            return known;
         } catch (Unavailable e) {
             if (isStale()) {
                 throw e;
@@ -187,6 +193,7 @@ final class OpenTitle {
             return show(news.read(sequence, patience));
         } catch (Unavailable e) {
             newerIsMissing = e;
+            lag.end();
             throw e;
         }
     }
@@ -195,6 +202,7 @@ final class OpenTitle {
         index = loaded;
         confirmedNs = clockNs.getAsLong();
         movedNs = confirmedNs;
+        lookedNs = confirmedNs;
         doubtAfterNs = 0;
         return loaded;
     }

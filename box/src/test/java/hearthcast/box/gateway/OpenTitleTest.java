@@ -34,11 +34,11 @@ class OpenTitleTest {
     private long nowNs;
 
     @Test
-    void theLastLiveIndexIsServedForAsLongAsASchedulerAnswers() throws Exception {
+    void theLastLiveIndexIsServedForAsLongAsASchedulerSaysThatItIsTheNewest() throws Exception {
         OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), playback, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
         Contents first = open.currentIndex(new Patience(), false);
-        cluster.stored.put(SegmentKey.of(0, 0, 1), new byte[1]);
+
         for (int reload = 0; reload < 10; reload++) {
             nowNs += Duration.ofSeconds(4).toNanos();
             assertThat(open.currentIndex(new Patience(), false)).isSameAs(first);
@@ -117,6 +117,53 @@ class OpenTitleTest {
             open.currentIndex(new Patience(), false);
         }
         assertThat(cluster.asked).contains(probe);
+    }
+
+    @Test
+    void anIndexIsNotServedForLongOnceANewerOneCannotBeHad() throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), playback, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        Contents first = open.currentIndex(new Patience(), false);
+        cluster.stored.put(SegmentKey.of(0, 0, 1), INDEX);
+
+        for (int reload = 0; reload < 10; reload++) {
+            nowNs += Duration.ofSeconds(4).toNanos();
+            if (reload < 3) {
+                assertThat(open.currentIndex(new Patience(), false)).isSameAs(first);
+            } else {
+                assertThatThrownBy(() -> open.currentIndex(new Patience(), false))
+                        .isInstanceOf(Unavailable.class);
+            }
+        }
+        cluster.refuses = _ -> false;
+        nowNs += Duration.ofSeconds(1).toNanos();
+        assertThat(open.currentIndex(new Patience(), false)).isNotSameAs(first);
+    }
+
+    @Test
+    void reloadsAreAnsweredAfterAWholeIndexHasFailedBehindItsDelta(@TempDir Path dir) throws Exception {
+        Path playlist = dir.resolve("live.m3u8");
+        encode(playlist, 5);
+        LiveStream stream = new LiveStream(playlist, 0, _ -> {});
+        Title title = stream.start(cluster, "live", 0);
+        OpenTitle open = new OpenTitle(title, cluster, indexes(), playback, Map.of(), () -> nowNs / 10);
+        for (int count : List.of(250, 490, 491, 492)) {
+            publish(stream, playlist, count);
+        }
+        Contents first = open.currentIndex(new Patience(), true);
+        for (int count = 493; count < 505; count++) {
+            publish(stream, playlist, count);
+        }
+
+        cluster.refuses = key -> SegmentKey.track(key) == 0;
+        assertThat(open.currentIndex(new Patience(), true)).isSameAs(first);
+        cluster.refuses = _ -> true;
+        nowNs += Duration.ofSeconds(10).toNanos();
+        assertThat(open.currentIndex(new Patience(), true)).isSameAs(first);
+
+        cluster.refuses = _ -> false;
+        nowNs += Duration.ofSeconds(10).toNanos();
+        assertThat(open.currentIndex(new Patience(), true).index().files()).hasSize(504);
     }
 
     private Map.Entry<Long, byte[]> newestWhole() {
