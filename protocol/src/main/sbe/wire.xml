@@ -207,7 +207,7 @@
     <field name="lineBytesPerS" id="8" type="float" description="The most that its line has carried, or 0."/>
     <field name="candidates" id="9" type="Candidates"/>
     <group name="avoid" id="10">
-      <field name="source" id="11" type="int64" description="A box, or the complement of an origin's place in the directory."/>
+      <field name="source" id="11" type="int64" description="A box, or the complement of the place that passes give an origin."/>
     </group>
     <group name="reviews" id="12">
       <field name="review" id="13" type="Review"/>
@@ -236,12 +236,16 @@
       <field name="alternate" id="20" type="Endpoint"/>
     </group>
     <group name="pass" id="21">
-      <field name="origin" id="22" type="uint8" description="Its place in the directory."/>
+      <field name="origin" id="22" type="uint8" description="Its place in the shard's directory."/>
       <field name="standing" id="23" type="int32"/>
       <field name="expiresUs" id="24" type="int64" description="By the origin's calendar."/>
       <field name="spareBytesPerS" id="25" type="float" description="How much of the cap is not taken by what cannot wait. Below zero, for how many seconds all origins have been silent."/>
       <field name="key0" id="26" type="int64" description="With key1, the pass's key, encrypted under the holder's."/>
       <field name="key1" id="27" type="int64"/>
+    </group>
+    <group name="layout" id="28" description="What the places above stand for. The message ends before this group if the ask has left no room for it.">
+      <field name="origin" id="29" type="int64" description="The address of the pass's origin, or 0."/>
+      <field name="shards" id="30" type="int32" description="Java's hash of the list of the region's shards."/>
     </group>
   </sbe:message>
   <sbe:message name="Report" id="50" description="A review that cannot wait for the next ask.">

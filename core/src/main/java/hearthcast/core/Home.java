@@ -207,7 +207,7 @@ public final class Home implements Node, Viewer, Source {
 
     /** This live segment exists, by its publisher's word. */
     public void onPublished(long segment) {
-        asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment));
+        asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment), 0);
     }
 
     /** What the home has learned about its router. From any thread. */

@@ -15,6 +15,7 @@ import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.Tuning;
+import hearthcast.protocol.message.AnswerDecoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,44 @@ class CutOffServersTest {
                 .toList();
         stage.runMs(2_000);
         assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("UNAVAILABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void aFilmThatOneOriginHasIsFoundHoweverManyLackIt(int lacking) {
+        stage.catalog = Stage.film(16);
+        long[] others = IntStream.rangeClosed(1, lacking)
+                .mapToLong(nth -> ORIGIN + 10L * nth)
+                .toArray();
+        origins(others);
+        stage.transport.lacksAt = (address, _) -> address != ORIGIN;
+
+        List<Ending> endings = homes.stream().map(Ending::request).toList();
+        stage.runMs(4_000);
+
+        assertThat(endings).flatMap(ending -> ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void aLiveSegmentIsFoundAtAnOriginThatNoShardHears() {
+        stage.lost = datagram -> datagram.from() == ORIGIN;
+        Origin origin = origins(SECOND_ORIGIN);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+
+        watch(origin, 4_000_000);
+    }
+
+    @Test
+    void oneOriginsWordDoesNotMakeAShardDown() {
+        stage.lost = datagram -> datagram.from() == SHARD_B && datagram.to() == ORIGIN;
+        origins(SECOND_ORIGIN);
+        stage.runMs(2_000);
+
+        probe();
+
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID))
+                .isNotEmpty()
+                .allMatch(answer -> answer.read(new AnswerDecoder()).down() == 0);
     }
 
     private List<Ending> probe() {

@@ -3,6 +3,7 @@ package hearthcast.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.link.HomeLink;
@@ -15,6 +16,7 @@ import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.HaveEncoder;
 import hearthcast.protocol.wire.Fields;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +114,49 @@ class FollowerTest {
         for (int period = 0; period < 20; period++) {
             assertThat(publishAndReload().played).isEqualTo(published);
         }
+    }
+
+    @Test
+    void aRequestFromTheStartGetsTheNewestAndNotTheLastThatWasHeardOf() {
+        List<Track> tracks = stage.catalog.title(1).tracks();
+        List<Title> channels = IntStream.range(1, 4)
+                .mapToObj(id -> new Title(id, "tv" + id, tracks, true, 0, 0))
+                .toList();
+        stage.catalog = Catalog.of(channels);
+        stage.runMs(3_000);
+        for (int newest = 0; newest < 40; newest++) {
+            for (Title channel : channels) {
+                origin.onPublished(SegmentKey.of(channel.id(), 0, newest));
+                Ending ending = new Ending();
+                viewer.requestNewest(SegmentKey.of(channel.id(), 0, 0), 2_000_000, ending);
+                stage.runMs(PERIOD_MS / channels.size());
+                assertThat(SegmentKey.sequence(ending.played)).isBetween(Math.max(0, newest - 1), newest);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 70})
+    void anIndexThatWasHalfFetchedBeforeAnOutageMakesWayForTheNewest(int periods) {
+        stage.transport.originLacks = segment -> segment <= published - 64;
+        stage.runMs(3_000);
+        publishAndReload();
+        stage.transport.script = transfer -> {
+            transfer.receive(1_600);
+            stage.lost = datagram -> datagram.from() == Stage.address(VIEWER);
+            stage.transport.silentOrigins.add(Stage.ORIGIN);
+        };
+        for (int period = 0; period < periods; period++) {
+            assertThat(publishAndReload().played).isEqualTo(-1);
+        }
+
+        stage.transport.script = ScriptedTransport.Scripted::complete;
+        stage.lost = _ -> false;
+        stage.transport.silentOrigins.clear();
+        long lastMissed = published;
+        List<Long> played =
+                IntStream.range(0, 3).mapToObj(_ -> publishAndReload().played).toList();
+        assertThat(played).allMatch(index -> index == -1 || index >= lastMissed).endsWith(published);
     }
 
     private void settle() {

@@ -160,6 +160,51 @@ class OldDirectoryTest {
         assertThat(viewer.counters().get(HomeCounter.PLAYED)).isEqualTo(40);
     }
 
+    @Test
+    void aHomeThatStillListsARetiredOriginPlaysFromTheOneThatHasTakenItsPlace() {
+        stage.origin(5_000_000, List.of(ORIGIN + 10, ORIGIN));
+        stage.ownTopologies.put(50, stage.topology);
+        stage.transport.deadOrigins.add(ORIGIN + 10);
+        stage.origin(5_000_000);
+        stage.runMs(2_000);
+
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(stage.transport.transfers).allMatch(bid -> bid.address == ORIGIN);
+    }
+
+    @Test
+    void aHomeWhoseOnlyOriginHasMovedAsksForTheDirectoryAndPlays() {
+        stage.origin(5_000_000, List.of(ORIGIN + 10));
+        stage.ownTopologies.put(50, stage.topology);
+        stage.origin(5_000_000);
+        stage.runMs(2_000);
+
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(300);
+        stage.doubters.forEach(stage.ownTopologies::remove);
+        stage.runMs(3_700);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void aShardThatIsDownInANewerListIsNotTakenForOneOfTheHomes() {
+        stage.origin(5_000_000);
+        Topology old = stage.topology;
+        stage.ownTopologies.put(50, old);
+        Region grown = new Region("east", List.of(SHARD_A, SHARD_B), Region.UNLIMITED);
+        stage.topology = new Topology(List.of(grown), old.origins(), old.ledgerGroups(), true);
+        stage.runMs(4_000);
+
+        Ending.request(stage.viewer(50));
+        stage.runMs(100);
+
+        assertThat(stage.doubters).containsExactly(50);
+    }
+
     private void revoke(int serial) {
         stage.keys = new Keyring(Map.of(0, new Key(11, 13)), 0, Set.of(Stage.id(serial)));
     }

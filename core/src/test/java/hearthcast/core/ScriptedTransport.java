@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
@@ -173,6 +174,12 @@ final class ScriptedTransport implements Transport, Assembly {
     /** The addresses of origins that say that they lack everything. */
     final Set<Long> emptyOrigins = new HashSet<>();
 
+    /** Which segments the origin at an address says that it lacks. */
+    BiPredicate<Long, Long> lacksAt = (_, _) -> false;
+
+    /** Which holders get no answer from the origin at an address. */
+    BiPredicate<Long, Long> silentTo = (_, _) -> false;
+
     /** Those of origins whose transfers {@link Stage#ORIGIN} serves for them. */
     final Set<Long> mirrors = new HashSet<>();
 
@@ -197,7 +204,9 @@ final class ScriptedTransport implements Transport, Assembly {
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
         Scripted transfer = new Scripted(address, ticket, first, end, listener);
         transfers.add(transfer);
-        if (emptyOrigins.contains(address)) {
+        if (silentTo.test(address, ticket.holder())) {
+            return transfer;
+        } else if (emptyOrigins.contains(address) || lacksAt.test(address, ticket.segment())) {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.MISSING)));
         } else if (deadOrigins.contains(address)) {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.BROKEN)));

@@ -63,6 +63,15 @@ class StartOverTest {
         assertThat(early).isEmpty();
     }
 
+    @Test
+    void aRunFromBeforeTheLowestRungWasAddedIsCopiedOnTheRungThatItHas() {
+        stage.transport.originLacks = segment -> SegmentKey.track(segment) == 1 && SegmentKey.sequence(segment) < 100;
+        watch(50, 16, 8);
+        stage.runMs(30_000);
+
+        assertThat(watch(51, 16, 8)).allMatch(ending -> ending.centralBytes == 0);
+    }
+
     private List<Ending> watch(int serial, int from, int count) {
         Home viewer = stage.viewer(serial);
         viewer.readAhead(12_000_000);

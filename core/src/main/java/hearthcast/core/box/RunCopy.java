@@ -36,8 +36,12 @@ final class RunCopy extends Copy {
     private static final long PLAN_EVERY_US = 150_000;
 
     private final Store store;
+
+    /** For each rung of a channel's run, the segments that origins lack: the window has passed them, or the rung came later. */
+    private final int[] absent;
+
     private int from;
-    private int oldest;
+
     private long neededUs;
     private boolean pressing;
     private boolean crowded;
@@ -69,6 +73,7 @@ final class RunCopy extends Copy {
     RunCopy(Copier copier, Store store, Reel reel) {
         super(copier, reel, -1);
         this.store = store;
+        absent = new int[held.length];
         from = reel.first();
     }
 
@@ -168,7 +173,10 @@ final class RunCopy extends Copy {
     private boolean plan(long nowUs) {
         Pool pool = pool();
         pool.expect(from, neededUs, Times.NEVER);
-        pool.like(held[0] == all() || store.isShelved(reel, 0) || pool.holders(0, from, -1) > 0 ? rungs : 1);
+        pool.like(
+                (held[0] | absent[0]) == all() || store.isShelved(reel, 0) || pool.holders(0, from, -1) > 0
+                        ? rungs
+                        : 1);
         int count = reel.end() - first;
         int offered = 0;
         int unoffered = 0;
@@ -178,13 +186,13 @@ final class RunCopy extends Copy {
             for (int nth = 0; nth < count && (rungs >>> rung & 1) != 0; nth++) {
                 int sequence = first + (from - first + nth) % count;
                 Copying download = coming(rung, sequence);
-                if (download != null && reel.isPast() && download.isMissing() && sequence < from) {
-                    // The window has moved past it.
-                    oldest = Math.max(oldest, sequence + 1);
+                if (download != null && reel.isPast() && download.isMissing()) {
+                    absent[rung] |= 1 << (sequence - first);
                     coming.remove(download);
                     copier.stop(download);
                     continue;
-                } else if (download == null && (shelved || has(rung, sequence) || sequence < oldest)) {
+                } else if (download == null
+                        && (shelved || has(rung, sequence) || (absent[rung] >>> (sequence - first) & 1) != 0)) {
                     continue;
                 }
                 long originUs = root ? 0 : storedUs + (rung == 0 ? LOW_PATIENCE_US : PATIENCE_US);

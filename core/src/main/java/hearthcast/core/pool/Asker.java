@@ -1,6 +1,7 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.catalog.Nonce;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.link.HomeLink;
@@ -34,8 +35,10 @@ public final class Asker {
     private static final int MAX_REMEMBERED = 64;
     private static final int NUMBERS_PER_MS = 32;
 
-    /** How long a shard that has not answered is asked last. One that others say is down is for longer. */
+    /** How long a shard is asked last that has not answered, and one that is behind or that others say is down. */
     private static final long SUSPECT_US = 8_000_000;
+
+    private static final long DOWN_US = 4 * SUSPECT_US;
 
     /** A shard's queue holds about this long before it drops datagrams, so an earlier repeat only adds to it. */
     private static final long QUEUE_US = 150_000;
@@ -58,7 +61,7 @@ public final class Asker {
     private final ArrayDeque<Open> open = new ArrayDeque<>(2);
     private final List<Review> reviews = new ArrayList<>(0);
     private final SequencedMap<Long, Long> suspectUntilUs = new LinkedHashMap<>();
-    private final SequencedMap<Rendition, Integer> edges = new LinkedHashMap<>();
+    private final SequencedMap<Rendition, Edge> edges = new LinkedHashMap<>();
     private final RoundTrip atHome = new RoundTrip(100_000);
     private final RoundTrip abroad = new RoundTrip(120_000);
     private long nextNumber;
@@ -99,7 +102,7 @@ public final class Asker {
         reviews.removeIf(review -> review.shard == shard);
         AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
         due.forEach(review -> write(review, group.next().review()));
-        link.sendPadded(shard, ask, Sizes.answerBytes(grants));
+        link.sendPadded(shard, ask, Sizes.answerBytes(grants) + Sizes.LAYOUT_BYTES);
         link.counters().increment(isAbroad(shard) ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
     }
 
@@ -127,14 +130,38 @@ public final class Asker {
 
     /** The newest segment of a live rendition that was played or that any answer has mentioned, or -1. */
     public int liveEdge(int rendition) {
-        return edges.getOrDefault(listed(rendition), -1);
+        Edge edge = edges.get(listed(rendition));
+        return edge == null ? -1 : edge.sequence();
     }
 
-    /** This segment of a live rendition exists. */
-    public void onPublished(int rendition, int sequence) {
-        if (sequence >= 0 && sequence > liveEdge(rendition)) {
-            remember(edges, listed(rendition), sequence);
+    /** Whether that is too old to pass for the newest. */
+    public boolean isEdgeOverdue(int rendition) {
+        Edge edge = edges.get(listed(rendition));
+        return edge == null || edge.isOverdue(link.nowUs());
+    }
+
+    /** This segment of a live rendition has existed for so long at least. */
+    public void onPublished(int rendition, int sequence, long ageUs) {
+        if (sequence > liveEdge(rendition)) {
+            Edge edge = new Edge(periodUs(rendition));
+            edge.onPublished(sequence, link.nowUs() - ageUs);
+            remember(edges, listed(rendition), edge);
         }
+    }
+
+    /** Whether an answer shows that its shard is getting a live rendition's news. */
+    public boolean isCurrent(int rendition, AnswerDecoder answer) {
+        return answer.liveEdge() >= 0 && answer.edgeAgeUs() < Edge.overdueAfterUs(periodUs(rendition));
+    }
+
+    /** Another has shown that this shard misses a channel's news. Its passes and relays are then of no use either. */
+    public void onBehind(long shard) {
+        remember(suspectUntilUs, shard, link.nowUs() + DOWN_US);
+    }
+
+    private long periodUs(int rendition) {
+        Reel reel = Reel.of(link.directory().catalog(), SegmentKey.inRendition(rendition, 0));
+        return reel == null ? 0 : reel.periodUs();
     }
 
     private Rendition listed(int rendition) {
@@ -213,14 +240,29 @@ public final class Asker {
         open.remove(ask);
         (isAbroad(ask.shard) ? abroad : atHome).sample(now - ask.sentUs);
         congestedUntilUs = answer.flags().congested() ? now + SUSPECT_US : congestedUntilUs;
-        List<Long> shards = link.ownRegion().shards();
-        for (long down = isAbroad(ask.shard) ? 0 : answer.down(); down != 0; down &= down - 1) {
-            remember(
-                    suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), now + 4 * SUSPECT_US);
+        boolean mayBeCutOff = answer.liveEdge() >= 0 && !isCurrent(ask.rendition, answer);
+        if (answer.down() != 0 && !mayBeCutOff && !isAbroad(ask.shard)) {
+            onDown(answer, now);
         }
-        suspectUntilUs.remove(ask.shard);
-        onPublished(ask.rendition, answer.liveEdge());
+        if (mayBeCutOff && answer.liveEdge() < liveEdge(ask.rendition)) {
+            onBehind(ask.shard);
+        } else {
+            suspectUntilUs.remove(ask.shard);
+        }
+        onPublished(ask.rendition, answer.liveEdge(), answer.edgeAgeUs());
         ask.listener.onAnswer(ask.shard, answer);
+    }
+
+    private void onDown(AnswerDecoder answer, long nowUs) {
+        List<Long> shards = link.ownRegion().shards();
+        AnswerLayout layout = AnswerLayout.of(answer);
+        if (layout != null && layout.shards() != shards.hashCode()) {
+            link.directory().doubt();
+            return;
+        }
+        for (long down = answer.down(); down != 0; down &= down - 1) {
+            remember(suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), nowUs + DOWN_US);
+        }
     }
 
     private static void write(Review review, ReviewEncoder into) {

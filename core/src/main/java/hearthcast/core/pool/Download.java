@@ -1,5 +1,7 @@
 package hearthcast.core.pool;
 
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Track;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.Times;
@@ -12,6 +14,8 @@ import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,7 @@ public abstract class Download {
     /** All of a home's downloads together hold no more. Those that can wait leave two for those that cannot. */
     private static final int MOST_SLOTS = MOST_SOURCES + 2;
 
-    /** After so many origins have said so, a segment that no box has does not exist. One is asked again after this long. */
+    /** Once origins have said so this often, and no other is to be had, a segment that no box has does not exist. One is asked again after this long. */
     private static final int MOST_MISSING = 3;
 
     private static final long MISSING_FOR_US = 30_000_000;
@@ -79,16 +83,21 @@ public abstract class Download {
     private boolean originShut;
 
     private boolean originUnheard;
-    private int missedAt = -1;
+    /** The origins that have said that they lack it. */
+    private final Set<Long> lacking = new TreeSet<>();
 
-    /** The origin that lacks it while the others are silent, or -1. */
-    private int lackingAt = -1;
+    /** The origin whose rest ends as soon as there is a pass for another, or 0. */
+    private long restsAt;
+
+    /** Whether the only origin that answers lacks it, while another may be back in time. */
+    private boolean awaitsSilent;
 
     private boolean missedEarly;
     private boolean leased;
     private boolean wasOffered;
     private long uncoveredUs = Times.NEVER;
     private long originRestsUntilUs;
+    private long verifiedUs = Times.LONG_AGO;
 
     protected Download(Pools home, Pool pool, int rung, int sequence, long dueUs) {
         this.home = home;
@@ -172,19 +181,25 @@ public abstract class Download {
 
     /** Whether no box has it, and the only origin that answers does not either, or none takes a connection. */
     public final boolean seemsMissing() {
-        return (lackingAt >= 0 || originShut) && holders() == 0;
+        return (awaitsSilent || originShut) && holders() == 0;
+    }
+
+    /** Whether its channel has no video here on this rung, but filler, or nothing although it has gone on. */
+    public final boolean isGap() {
+        return pool.reel.title().live()
+                && (isDone()
+                        ? content().content().length == Track.GAP_BYTES
+                        : isMissing() && (pool.reel.isPast() || sequence < pool.edge.sequence()));
     }
 
     /** Whether a search has found no box that has it, and no origin answers. */
     public final boolean isOutOfReach() {
-        return originUnheard && holders() == 0 && ranges.stream().noneMatch(Range::isLeased) && pool.hasSearched();
+        return originUnheard && holders() == 0 && !isLeased() && pool.hasSearched();
     }
 
     /** Whether no box has it, no origin is sending it, and neither is about to for the first time. */
     public final boolean hasNoSource() {
-        return holders() == 0
-                && ranges.stream().noneMatch(Range::isLeased)
-                && (originFailures > 0 || (!isMoving() && !pool.isConnecting()));
+        return holders() == 0 && !isLeased() && (originFailures > 0 || (!isMoving() && !pool.isConnecting()));
     }
 
     /** How many boxes have the rarest of the chunks that it needs. */
@@ -258,6 +273,7 @@ public abstract class Download {
     public final void forgetMisses() {
         originRestsUntilUs = originMisses > 0 ? 0 : originRestsUntilUs;
         originMisses = 0;
+        lacking.clear();
         missedEarly = false;
     }
 
@@ -332,6 +348,16 @@ public abstract class Download {
     /** How often it has bid for a lease. */
     public final int dials() {
         return dials;
+    }
+
+    /** Whether a source is sending now. */
+    protected final boolean isLeased() {
+        return ranges.stream().anyMatch(Range::isLeased);
+    }
+
+    /** When its latest chunk came. */
+    protected final long verifiedUs() {
+        return verifiedUs;
     }
 
     /** How many of its boxes were full or silent. */
@@ -501,17 +527,36 @@ public abstract class Download {
 
     /** Another origin may have it, so a rest ends as soon as there is a pass for one. */
     private void onMissing(Origins.Access used, long nowUs) {
-        boolean hasOther = home.origins.onMissing(used);
+        boolean exists = !pool.reel.isLive() || sequence <= home.asker.liveEdge(SegmentKey.rendition(segment));
+        // A player goes by a playlist, which may be ahead of the shard that this pool asks.
+        boolean isExpected = exists || (isAwaited() && nowUs > pool.edge.publishedUs(sequence));
+        boolean isNews = lacking.add(used.address());
+        boolean hasOther =
+                home.origins.onMissing(used, isExpected && pool.reel.title().live());
         boolean isSilenceBehind = !hasOther && home.origins.hasChoice();
-        lackingAt = isSilenceBehind ? used.place() : lackingAt;
-        if (lackingAt == used.place() && !pool.reel.isLive() && isAwaited() && home.origins.mayHaveStalled()) {
+        awaitsSilent = (isSilenceBehind || (awaitsSilent && !isNews))
+                && !pool.reel.isLive()
+                && isAwaited()
+                && home.origins.mayHaveStalled();
+        if (awaitsSilent) {
             // It may be refilling, so its word counts only once another origin has agreed.
             home.origins.turnBackFrom(used);
             pool.onShort(rung);
             originRestsUntilUs = nowUs + Backoff.jittered(100_000, 0, home.random());
             return;
         }
-        lackingAt = -1;
+        if (isNews && isExpected && isSilenceBehind && pool.reel.isLive()) {
+            home.origins.turnBackFrom(used);
+        }
+        if (isNews && isExpected && (pool.reel.isLive() || originMisses > 0) && home.origins.hasOtherThan(lacking)) {
+            // Any number of origins may be cut off together, so each is asked before any is believed.
+            if (home.origins.isAt(used)) {
+                pool.askAfresh();
+            }
+            originRestsUntilUs = nowUs + OTHER_PASS_US / 2;
+            restsAt = used.address();
+            return;
+        }
         // It may be refilling or standing back. A shard gives no pass for such a one once it has polled it,
         // so a shard is asked before each further try.
         boolean asksShard = !pool.reel.isLive()
@@ -533,13 +578,13 @@ public abstract class Download {
                             Math.min(2 * rounds, isAwaited() ? AWAITED_DOUBLINGS : MOST_DOUBLINGS),
                             home.random());
             missedEarly |= sequence > pool.edge.sequence();
-            missedAt = hasOther && originMisses % 2 == 0 ? used.place() : -1;
+            restsAt = hasOther && originMisses % 2 == 0 ? used.address() : 0;
         } else if (originMisses + 1 >= MOST_MISSING) {
             originRestsUntilUs = nowUs + Backoff.spread(MISSING_FOR_US, home.random());
         } else if ((hasOther || asksShard) && (home.forCopy || (originMisses == 0 && home.origins.isNews(segment)))) {
             originRestsUntilUs = nowUs + OTHER_PASS_US;
-            missedAt = used.place();
-        } else if (asksShard && isSilenceBehind && missedAt == used.place()) {
+            restsAt = used.address();
+        } else if (asksShard && isSilenceBehind && restsAt == used.address()) {
             // The pass that it waited for was for this origin again, from a shard that may not have polled yet.
             originRestsUntilUs = nowUs + OTHER_PASS_US / 2;
         } else {
@@ -553,7 +598,7 @@ public abstract class Download {
         if (home.origins.onFailed(used)) {
             pool.askAfresh();
             originRestsUntilUs = nowUs + OTHER_PASS_US;
-            missedAt = used.place();
+            restsAt = used.address();
         } else if (home.origins.hasChoice()) {
             pool.onShort(rung);
         }
@@ -638,8 +683,8 @@ public abstract class Download {
 
     private boolean mayTryOrigin(long nowUs) {
         Origins.Access access = home.origins.access();
-        if (missedAt >= 0 && access != null && access.place() != missedAt) {
-            missedAt = -1;
+        if (restsAt != 0 && access != null && access.address() != restsAt) {
+            restsAt = 0;
             originRestsUntilUs = nowUs;
         }
         return nowUs >= originRestsUntilUs && ranges.size() < 2 * MOST_SOURCES;
@@ -679,7 +724,9 @@ public abstract class Download {
     private void keep(Range range) {
         leased |= range.isLeased();
         if (range.reached() > range.first) {
-            verified |= Chunks.mask(range.first, range.reached());
+            int reached = Chunks.mask(range.first, range.reached());
+            verifiedUs = (reached & ~verified) != 0 ? home.nowUs() : verifiedUs;
+            verified |= reached;
             chunkBytes = Math.max(1, range.chunkBytes());
         }
     }

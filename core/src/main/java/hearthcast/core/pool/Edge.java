@@ -7,12 +7,20 @@ public final class Edge {
     /** A segment reaches most relays this soon after it is published. */
     static final long SPREADING_US = 3_000_000;
 
+    /** Beyond a quarter of a period, for an encoder that is uneven, this allows for relays that are. */
+    private static final long SLACK_US = 300_000;
+
     private final long periodUs;
     private int sequence = -1;
     private long publishedUs;
 
     Edge(long periodUs) {
         this.periodUs = periodUs;
+    }
+
+    /** At this age an edge is overdue: either the channel stands still, or whoever tells of it is behind. */
+    public static long overdueAfterUs(long periodUs) {
+        return periodUs * 5 / 4 + SLACK_US;
     }
 
     /** -1 if none is known. */
@@ -23,6 +31,11 @@ public final class Edge {
     /** When the segment was or should be published. Without an edge, long ago. */
     public long publishedUs(int other) {
         return sequence < 0 ? Times.LONG_AGO : publishedUs + (other - sequence) * periodUs;
+    }
+
+    /** Whether a later segment should have come by now. */
+    boolean isOverdue(long nowUs) {
+        return nowUs - publishedUs(sequence) >= overdueAfterUs(periodUs);
     }
 
     /** A server says so. */

@@ -10,14 +10,20 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.wire.Sizes;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A home's passes for origins, and how welcome it has lately been there. It uses the latest. When that origin fails, it turns
- * at once to another for which it still has one, and asks for passes that avoid the first.
+ * A home's passes for origins, and how welcome it has lately been there. It uses the latest. When that origin fails or lacks a
+ * segment, it turns at once to another for which it still has one, and asks for passes that avoid the first.
+ *
+ * <p>Origins go by their addresses here, since their places differ between directories. A pass is good at any of them, so a home
+ * whose shard hears no origin that is of use tries the others by itself.
  */
 public final class Origins {
     /** After a refusal that mattered, the origin is not counted on for this long. */
@@ -37,24 +43,29 @@ public final class Origins {
     /** One that shards have not heard from for longer is not just restarting. */
     private static final long RESTART_US = 8_000_000;
 
-    /** @param place the origin's, in the directory */
-    record Access(Pass pass, Key key, int place, long address, long endUs) {}
+    /** @param isLastResort whether its shard has named an origin that the home was avoiding, and so knows of no better */
+    record Access(Pass pass, Key key, long address, long endUs, boolean isLastResort) {}
 
     private final HomeLink link;
 
-    /** Until when each origin that was silent, or is not in the home's directory, is avoided, by its place. */
-    private final Map<Integer, Long> failedUntilUs = new TreeMap<>();
+    /** Until when each origin is avoided that was silent, or is not in the home's directory. */
+    private final Map<Long, Long> failedUntilUs = new TreeMap<>();
 
-    /** Since when each has answered nothing, by its place. */
-    private final Map<Integer, Long> silentSinceUs = new TreeMap<>();
+    /** The same for each that has lacked a segment. */
+    private final Map<Long, Long> lackingUntilUs = new TreeMap<>();
 
-    private final Map<Integer, Access> passes = new TreeMap<>();
+    /** Since when each has answered nothing. */
+    private final Map<Long, Long> silentSinceUs = new TreeMap<>();
+
+    /** The origin that shards have last meant by each place. */
+    private final Map<Integer, Long> places = new TreeMap<>();
+
+    private final Map<Long, Access> passes = new TreeMap<>();
     private @Nullable Access access;
     private long missing = -1;
     private int serial;
     private int refusals;
-    private int lackingPlace;
-    private long lackedUs = Times.LONG_AGO;
+
     private double spareBytesPerS;
     /** Since when the shard that gave the latest pass has heard from no origin. */
     private long unheardSinceUs = Times.NEVER;
@@ -102,26 +113,34 @@ public final class Origins {
     /** Adds the origins that the next pass should not be for, as far as an ask has room. */
     void avoidIn(List<Long> sources) {
         failedUntilUs.values().removeIf(untilUs -> untilUs <= link.nowUs());
-        failedUntilUs.keySet().forEach(place -> sources.addFirst((long) ~place));
-        if (link.nowUs() - lackedUs < AVOIDED_US) {
-            sources.addFirst((long) ~lackingPlace);
-        }
+        lackingUntilUs.values().removeIf(untilUs -> untilUs <= link.nowUs());
+        places.forEach((place, origin) -> {
+            if (isAvoided(origin)) {
+                sources.addFirst((long) ~place);
+            }
+        });
         sources.subList(Math.min(sources.size(), Sizes.MAX_AVOIDED), sources.size())
                 .clear();
     }
 
-    void onPass(AnswerDecoder.PassDecoder field) {
-        List<Long> origins = link.directory().topology().origins();
+    void onPass(AnswerDecoder.PassDecoder field, @Nullable AnswerLayout layout) {
+        List<Long> origins = listed();
         int place = field.origin();
-        if (place >= origins.size()) {
+        long origin = layout != null ? layout.origin() : place < origins.size() ? origins.get(place) : 0;
+        places.put(place, origin);
+        if (!origins.contains(origin)) {
             link.directory().doubt();
-            failedUntilUs.put(place, link.nowUs() + AVOIDED_US);
+            failedUntilUs.put(origin, link.nowUs() + AVOIDED_US);
         } else {
+            if (hasFailed(origin) && field.spareBytesPerS() > 0) {
+                // The shard hears it, so it may have another IPv6 address by now.
+                link.directory().doubt();
+            }
             Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
             Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
             long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
-            access = new Access(pass, key, place, origins.get(place), endUs);
-            passes.put(place, access);
+            access = new Access(pass, key, origin, endUs, isAvoided(origin));
+            passes.put(origin, access);
             spareBytesPerS = field.spareBytesPerS();
             unheardSinceUs = spareBytesPerS < 0 ? link.nowUs() + (long) (1e6 * spareBytesPerS) : Times.NEVER;
         }
@@ -156,22 +175,22 @@ public final class Origins {
      * pass for another is needed.
      */
     boolean onFailed(Access used) {
-        boolean isNews = !hasFailed(used.place);
-        if (!turnFrom(used)) {
+        boolean isNews = !hasFailed(used.address);
+        if (!turnFrom(used, used.isLastResort)) {
             failedUntilUs.clear();
-            turnFrom(used);
+            turnFrom(used, used.isLastResort);
         }
-        failedUntilUs.put(used.place, link.nowUs() + AVOIDED_US);
+        failedUntilUs.put(used.address, link.nowUs() + AVOIDED_US);
         return isNews && hasChoice() && isAt(used);
     }
 
     void onSilent(Access used) {
-        silentSinceUs.putIfAbsent(used.place, link.nowUs());
+        silentSinceUs.putIfAbsent(used.address, link.nowUs());
     }
 
     /** It has answered, or its host has said that it is not there. */
     void onHeard(Access used) {
-        silentSinceUs.remove(used.place);
+        silentSinceUs.remove(used.address);
     }
 
     /** Whether one has only just fallen silent, and so may be back in time. */
@@ -181,25 +200,35 @@ public final class Origins {
 
     /** Whether the pass in use is still for this origin. */
     boolean isAt(Access used) {
-        return access != null && access.place == used.place;
+        return access != null && access.address == used.address;
     }
 
     boolean hasChoice() {
-        return link.directory().topology().origins().size() > 1;
+        return listed().size() > 1;
     }
 
-    /** It lacks a segment, which may be no fault of its own. Returns whether there is another that has not failed. */
-    boolean onMissing(Access used) {
-        boolean hasOther = turnFrom(used);
-        lackingPlace = used.place;
-        lackedUs = hasOther ? link.nowUs() : Times.LONG_AGO;
+    /** Whether any origin but these is worth asking. */
+    boolean hasOtherThan(Set<Long> asked) {
+        return listed().stream().anyMatch(origin -> !asked.contains(origin) && !hasFailed(origin));
+    }
+
+    /**
+     * It lacks a segment, which may be no fault of its own. Returns whether there is another that has not failed.
+     *
+     * @param isPublished whether it is a channel's, and known to exist. A shard may be cut off from the origins that get those.
+     */
+    boolean onMissing(Access used, boolean isPublished) {
+        boolean hasOther = turnFrom(used, isPublished && used.isLastResort);
+        if (hasOther) {
+            lackingUntilUs.put(used.address, link.nowUs() + AVOIDED_US);
+        }
         return hasOther;
     }
 
     /** All others have failed, and this one is of no use. So they are tried again, since they may only have stalled. */
     void turnBackFrom(Access used) {
         failedUntilUs.clear();
-        onMissing(used);
+        onMissing(used, true);
     }
 
     /** Whether it is news that an origin lacks this segment, as it is not when the player has asked again. */
@@ -209,23 +238,41 @@ public final class Origins {
         return isNews;
     }
 
-    private boolean hasFailed(int place) {
-        return link.nowUs() < failedUntilUs.getOrDefault(place, Times.LONG_AGO);
+    private List<Long> listed() {
+        return link.directory().topology().origins();
     }
 
-    private boolean turnFrom(Access used) {
-        int origins = link.directory().topology().origins().size();
-        boolean hasOther = false;
-        for (int step = 1; step < origins; step++) {
-            int place = (used.place + step) % origins;
-            if (!hasFailed(place)) {
-                hasOther = true;
-                Access held = passes.get(place);
-                if (isAt(used) && held != null && link.nowUs() < held.endUs) {
-                    access = held;
-                }
+    private boolean hasFailed(long origin) {
+        return link.nowUs() < failedUntilUs.getOrDefault(origin, Times.LONG_AGO);
+    }
+
+    private boolean isAvoided(long origin) {
+        return hasFailed(origin) || link.nowUs() < lackingUntilUs.getOrDefault(origin, Times.LONG_AGO);
+    }
+
+    /**
+     * Returns whether there is another that has not failed. Once all of those have lacked something, they are tried in turn.
+     *
+     * @param takesPassAlong whether to one for which the home has none
+     */
+    private boolean turnFrom(Access used, boolean takesPassAlong) {
+        List<Long> others = new ArrayList<>(listed());
+        Collections.rotate(others, -others.indexOf(used.address));
+        others.removeIf(origin -> origin == used.address || hasFailed(origin));
+        if (others.stream().allMatch(this::isAvoided)) {
+            lackingUntilUs.clear();
+        }
+        others.removeIf(this::isAvoided);
+        for (long origin : others) {
+            Access held = passes.get(origin);
+            if (isAt(used) && held != null && link.nowUs() < held.endUs) {
+                access = held;
             }
         }
-        return hasOther;
+        if (takesPassAlong && isAt(used) && !others.isEmpty()) {
+            access = new Access(used.pass, used.key, others.getFirst(), used.endUs, true);
+            passes.put(access.address, access);
+        }
+        return !others.isEmpty();
     }
 }

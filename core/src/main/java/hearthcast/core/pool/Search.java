@@ -413,6 +413,7 @@ final class Search {
     /** Returns how many grants it had. */
     private int take(long shard, AnswerDecoder answer) {
         Credentials me = home.link.me();
+        AnswerLayout layout = AnswerLayout.of(answer);
         AnswerDecoder.GrantsDecoder grants = answer.grants();
         for (AnswerDecoder.GrantsDecoder field : grants) {
             Grant grant = new Grant(
@@ -429,7 +430,7 @@ final class Search {
             pool.onGrant(shard, grant, field);
         }
         for (AnswerDecoder.PassDecoder field : answer.pass()) {
-            home.origins.onPass(field);
+            home.origins.onPass(field, layout);
         }
         return grants.count();
     }

@@ -18,8 +18,10 @@ import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.WithdrawEncoder;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Fields;
+import hearthcast.protocol.wire.Outbound;
 import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class Answers implements Holdings.Issuer {
     private boolean lending = true;
     private long segment;
     private int granted;
+    private int shardsHash;
 
     Answers(ServerLink link, Roster roster, Counters<ShardCounter> counters, long salt, LongSupplier shardsAway) {
         this.shardsAway = shardsAway;
@@ -79,6 +82,7 @@ final class Answers implements Holdings.Issuer {
             int worth = box.candidates.isOneHouseholdWith(ask.candidates)
                     ? Worth.NOTHING
                     : worth(reel, rung, list.stripe(granted));
+            counters.add(ShardCounter.LEASES_UNPAID, worth == Worth.NOTHING ? 1 : 0);
             mac.useMasterKey(link.keyring(), ask.epoch);
             long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy);
             long startByUs = ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US;
@@ -136,11 +140,18 @@ final class Answers implements Holdings.Issuer {
             field.next().origin((short) origin.place).standing(standing).expiresUs(pass.expiresUs());
             field.spareBytesPerS((float) spareBytesPerS).key0(wrapped.k0()).key1(wrapped.k1());
         }
+        if (ask.bytes >= Outbound.OVERHEAD_BYTES + answer.encodedLength() + Sizes.LAYOUT_BYTES) {
+            answer.layoutCount(1)
+                    .next()
+                    .origin(origin == null ? 0 : origin.address)
+                    .shards(shardsHash);
+        }
         link.reply(answer);
     }
 
     /** Boxes may not poll for minutes, so it is the shard that ends grants after a revocation, or when uploads are switched off. */
-    void onTick(boolean peerUpload, long nowUs) {
+    void onTick(List<Long> shards, boolean peerUpload, long nowUs) {
+        shardsHash = shards.hashCode();
         Keyring latest = link.keyring();
         if (!latest.equals(keyring) || peerUpload != lending) {
             keyring = latest;

@@ -36,6 +36,9 @@ final class Central {
         long leastTripUs = Times.NEVER;
         long queuedUs;
 
+        /** A bit for each shard of this region that it has not heard from. */
+        long down;
+
         Origin(long address) {
             this.address = address;
         }
@@ -138,9 +141,23 @@ final class Central {
             origin.bytesPerS = told.bytesPerS();
             origin.spareBytesPerS = told.spareBytesPerS();
             origin.shards = Math.max(1, told.shards());
-            down = told.down();
+            origin.down = told.down();
+            down = agreedDown(nowUs);
             unansweredSinceUs = Times.NEVER;
         }
+    }
+
+    /** A shard that any origin hears is up. One that hears few origins may be cut off with them, so it speaks of nobody. */
+    private long agreedDown(long nowUs) {
+        long agreed = -1;
+        int heard = 0;
+        for (Origin origin : origins) {
+            if (nowUs - origin.stampUs <= VALID_US) {
+                agreed &= origin.down;
+                heard++;
+            }
+        }
+        return heard > 0 && 2 * heard >= origins.size() ? agreed : 0;
     }
 
     /** @param own this shard's address in the directory */
@@ -163,7 +180,7 @@ final class Central {
                         .findFirst()
                         .orElseGet(() -> new Origin(address)))
                 .toList();
-        boolean anyHeard = false;
+
         boolean anyKnown = origins.isEmpty();
         for (int place = 0; place < origins.size(); place++) {
             Origin origin = origins.get(place);
@@ -176,8 +193,6 @@ final class Central {
             if (nowUs - origin.stampUs > VALID_US) {
                 origin.bytesPerS = 0;
                 origin.spareBytesPerS = 0;
-            } else {
-                anyHeard = true;
             }
             link.sendToServer(
                     origin.address,
@@ -187,7 +202,7 @@ final class Central {
                             .origin((short) place)
                             .unheralded((short) (isUnheralded ? 1 : 0)));
         }
-        down = anyHeard ? down : 0;
+        down = agreedDown(nowUs);
         unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);
     }
 }

@@ -34,11 +34,15 @@ final class Question {
     /** The most grants that the answer may have. It is no longer than the ask. */
     int room;
 
+    /** Of its datagram, with the padding. */
+    int bytes;
+
     /** Leaves the decoder at the reviews. */
     void read(AskDecoder ask, int length, ServerLink link, long readUs) {
         home = link.inbound().home();
         epoch = link.inbound().epoch();
         nowUs = readUs;
+        bytes = length;
         number = ask.number();
         segment = ask.segment();
         chunks = ask.chunks();

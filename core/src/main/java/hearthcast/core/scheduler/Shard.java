@@ -232,7 +232,7 @@ public final class Shard implements Node {
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
-        answers.onTick(topology.peerUpload(), nowUs);
+        answers.onTick(shards, topology.peerUpload(), nowUs);
         report();
         env.wakeAt(nowUs + TICK_US);
     }

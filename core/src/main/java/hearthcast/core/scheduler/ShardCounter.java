@@ -19,6 +19,7 @@ public enum ShardCounter {
     LEASES_ABROAD,
     LEASES_CENTRAL,
     LEASES_RELAY,
+    LEASES_UNPAID,
     TERMS,
     TERMS_REFUSED,
     RENEWALS,

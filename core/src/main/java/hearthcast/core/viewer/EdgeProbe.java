@@ -1,27 +1,44 @@
 package hearthcast.core.viewer;
 
 import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.message.AnswerDecoder;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Asks shards where a live rendition's edge is. It ends with {@code NOT_PUBLISHED} once one has told, or else {@code NO_SCHEDULER}. */
+/**
+ * Asks shards where a live rendition's edge is. It ends with {@code NOT_PUBLISHED} once they have told, or else {@code NO_SCHEDULER}.
+ *
+ * <p>Only an edge that has lately moved is final. A shard that names an overdue one, or none, may be cut off from the channel
+ * together with an origin, so other schedulers are asked, whatever is said of them.
+ */
 final class EdgeProbe {
-    /** A shard that names no edge may be cut off from the origins, or not know the channel yet. So many are asked. */
-    private static final int MOST_OPINIONS = 3;
+    /** So many of the region's other schedulers are asked. A whole audience does that while a channel stands still. */
+    private static final int SECOND_OPINIONS = 2;
 
     private final HomeLink link;
     private final Asker asker;
     private final long segment;
     private final Deadline deadline;
     private final Consumer<Refusal> outcome;
+    /** The overdue edge that each shard has named, or -1. */
+    private final Map<Long, Integer> opinions = new TreeMap<>();
+
+    /** The shards whose second opinion has yet to come. */
+    private final List<Long> awaited = new ArrayList<>(0);
+
     private long askUs;
     private long shard;
     private int asks;
-    private int edgeless;
-    private boolean awaited;
     private boolean done;
 
     EdgeProbe(HomeLink link, Asker asker, long segment, int timeUs, Consumer<Refusal> outcome) {
@@ -35,8 +52,8 @@ final class EdgeProbe {
     /** Returns whether it has ended. */
     boolean onWake() {
         long now = link.nowUs();
-        if (now >= deadline.endUs()) {
-            end(edgeless > 0 ? Refusal.NOT_PUBLISHED : Refusal.NO_SCHEDULER);
+        if (now >= deadline.endUs() || (now >= askUs && !opinions.isEmpty())) {
+            end(opinions.isEmpty() ? Refusal.NO_SCHEDULER : Refusal.NOT_PUBLISHED);
         } else if (!done) {
             if (now >= askUs) {
                 ask(now);
@@ -49,8 +66,8 @@ final class EdgeProbe {
 
     /** Every shard should know every edge, so each home asks its own first. Once two are silent, it tries other regions' too. */
     private void ask(long nowUs) {
-        boolean isUnanswered = asks - edgeless > 1;
-        if (isUnanswered && awaited) {
+        boolean isUnanswered = asks > 1;
+        if (isUnanswered) {
             asker.suspect(shard);
         }
         int rank = asks;
@@ -60,22 +77,42 @@ final class EdgeProbe {
         }
         shard = link.shard(link.me().id(), rank);
         send(shard);
-        if (isUnanswered && link.ownRegion().inboundBytesPerS() != 0) {
-            askAbroad();
+        if (isUnanswered) {
+            abroad(asks).ifPresent(this::send);
         }
-        awaited = true;
         askUs = nowUs + (asker.overdueUs(shard, asks == 0) << Math.min(asks++ / 2, 2));
     }
 
-    private void askAbroad() {
+    private OptionalLong abroad(int turn) {
         List<Region> others = link.directory().topology().regions().stream()
                 .filter(region ->
                         !region.equals(link.ownRegion()) && !region.shards().isEmpty())
                 .toList();
-        if (!others.isEmpty()) {
-            Region region = others.get(Math.floorMod(link.me().id() + asks, others.size()));
-            send(region.shards().get(region.choice(link.me().id(), asks / others.size())));
+        if (others.isEmpty() || link.ownRegion().inboundBytesPerS() == 0) {
+            return OptionalLong.empty();
         }
+        Region region = others.get(Math.floorMod(link.me().id() + turn, others.size()));
+        return OptionalLong.of(region.shards().get(region.choice(link.me().id(), turn / others.size())));
+    }
+
+    /** Which are asked changes from probe to probe, since any few may share the first one's site. */
+    private void askOthersThan(long first, long nowUs) {
+        Region region = link.ownRegion();
+        int turn = (int) (Scatter.mix(link.me().id() + nowUs) >>> 34);
+        Set<Integer> schedulers = new HashSet<>(Set.of(region.shards().indexOf(first) % region.schedulers()));
+        for (int step = 0; step < region.schedulers() && awaited.size() < SECOND_OPINIONS; step++) {
+            int place = (turn + step) % region.shards().size();
+            if (schedulers.add(place % region.schedulers())) {
+                awaited.add(region.shards().get(place));
+            }
+        }
+        abroad(turn).ifPresent(awaited::add);
+        askUs = nowUs;
+        for (long other : awaited) {
+            send(other);
+            askUs = Math.max(askUs, nowUs + asker.overdueUs(other, false));
+        }
+        link.env().wakeAt(askUs);
     }
 
     private void send(long to) {
@@ -84,13 +121,23 @@ final class EdgeProbe {
     }
 
     private void onAnswer(long from, AnswerDecoder answer) {
-        if (answer.liveEdge() >= 0
-                || ++edgeless >= Math.min(MOST_OPINIONS, link.ownRegion().schedulers())) {
+        boolean isFirst = opinions.isEmpty();
+        opinions.put(from, answer.liveEdge());
+        awaited.remove(Long.valueOf(from));
+        if (asker.isCurrent(SegmentKey.rendition(segment), answer)) {
+            opinions.remove(from);
+            opinions.forEach((other, edge) -> {
+                if (edge >= 0 && edge < answer.liveEdge()) {
+                    asker.onBehind(other);
+                }
+            });
             end(Refusal.NOT_PUBLISHED);
-        } else if (from == shard) {
-            awaited = false;
-            askUs = link.nowUs();
-            link.env().wakeAt(askUs);
+            return;
+        } else if (isFirst && !done) {
+            askOthersThan(from, link.nowUs());
+        }
+        if (awaited.isEmpty()) {
+            end(Refusal.NOT_PUBLISHED);
         }
     }
 

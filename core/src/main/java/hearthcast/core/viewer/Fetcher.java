@@ -267,7 +267,8 @@ public final class Fetcher implements Viewer {
             // A pool lasts for many segments without an answer.
             Title title = link.directory().catalog().title(SegmentKey.title(segment));
             if (title != null && title.live()) {
-                asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment));
+                // It may lie anywhere in the window, so it does not pass for the newest.
+                asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment), Integer.MAX_VALUE);
             }
             requester.onPlayed(segment, content, centralBytes);
         }

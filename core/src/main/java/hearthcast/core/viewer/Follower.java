@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
+import hearthcast.core.pool.Edge;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
 import hearthcast.protocol.Times;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * believed again. One that keeps silent costs no more than the lateness that sends the home to a shard.
  */
 final class Follower {
-    /** Beyond a quarter of a period, for an encoder that is uneven, this allows for relays that are. */
-    private static final long SLACK_US = 300_000;
 
     /** A whole audience finds a stalled channel late together. Each asks ever less often, down to once in so many periods. */
     private static final int MOST_QUIET_PERIODS = 4;
@@ -133,12 +132,21 @@ final class Follower {
     }
 
     private void pursue(long nowUs, List<Runnable> endings) {
+        // A patient request outlasts the word that it began with.
+        hasProbed &= nowUs - probedUs < Edge.overdueAfterUs(pool.reel.periodUs());
         int certain = asker.liveEdge(rendition());
         int newest = hasProbed ? certain : Math.max(certain, claimed);
+        boolean isOld = newest > certain
+                ? nowUs - claimedUs >= Edge.overdueAfterUs(pool.reel.periodUs())
+                : asker.isEdgeOverdue(rendition());
         if (fetch != null && fetch.isOvertakenBy(newest)) {
             stopFetching();
         }
-        if (fetch == null && requests.stream().anyMatch(request -> request.from <= newest)) {
+        boolean begins = fetch == null && requests.stream().anyMatch(request -> request.from <= newest);
+        if (isOld && !hasProbed && (begins || (fetch != null && fetch.isStalled()))) {
+            askShard();
+            return;
+        } else if (begins && !(isOld && standstill == Refusal.NO_SCHEDULER)) {
             fetch = new NewestFetch(home, pool, rung, newest);
         }
         if (fetch != null) {
@@ -155,11 +163,11 @@ final class Follower {
 
     private void onFetched(NewestFetch done, long nowUs, List<Runnable> endings) {
         stopFetching();
-        asker.onPublished(rendition(), done.sequence);
+        asker.onPublished(rendition(), done.sequence, nowUs - Math.min(claimedUs, done.begunUs));
         if (done.sequence > fetched) {
             fetched = done.sequence;
             movedUs = claimed == fetched ? claimedUs : nowUs;
-            lateUs = movedUs + pool.reel.periodUs() * 5 / 4 + SLACK_US;
+            lateUs = movedUs + Edge.overdueAfterUs(pool.reel.periodUs());
             standstill = Refusal.NOT_PUBLISHED;
         }
         Segment content = done.content();

@@ -19,7 +19,10 @@ final class NewestFetch extends Download {
     private static final int PATIENT_TRIPS = 6;
     private static final long TICK_US = 50_000;
 
-    private final long begunUs;
+    /** Requests may be a period apart, so it has stalled only after so many without a chunk. */
+    private static final int STALLED_PERIODS = 2;
+
+    final long begunUs;
     private boolean isCertain;
 
     NewestFetch(Pools home, Pool pool, int rung, int sequence) {
@@ -39,8 +42,16 @@ final class NewestFetch extends Download {
         return nowUs - begunUs > patienceUs();
     }
 
+    boolean isStalled() {
+        return home.nowUs() - Math.max(begunUs, verifiedUs()) > STALLED_PERIODS * pool.reel.periodUs() + DUE_US
+                && !isLeased();
+    }
+
+    /** Chunks in hand are worth going on from only while the rest keeps coming. Origins drop old indexes. */
     boolean isOvertakenBy(int newest) {
-        return newest > sequence && !isMoving() && heldBytes() == 0 && holders() == 0 && isOverdue(home.nowUs());
+        boolean isInVain =
+                (heldBytes() == 0 || isMissing()) && !isMoving() && holders() == 0 && isOverdue(home.nowUs());
+        return newest > sequence && (isInVain || isStalled());
     }
 
     @Override

@@ -37,6 +37,10 @@ public final class Sizes {
 
     public static final int HELLO_BYTES = 2 * (Outbound.OVERHEAD_BYTES + WelcomeEncoder.BLOCK_LENGTH);
 
+    /** What an ask is padded by beyond {@link #answerBytes}, so that its answer can say what its places stand for. */
+    public static final int LAYOUT_BYTES =
+            AnswerEncoder.LayoutEncoder.sbeHeaderSize() + AnswerEncoder.LayoutEncoder.sbeBlockLength();
+
     private Sizes() {}
 
     public static int answerBytes(int grants) {

@@ -38,6 +38,8 @@ final class ShardSeries {
             case SEGMENTS_GRANTED ->
                 counter("scheduler_segments_granted", "Segments in the runs that viewers were granted on boxes.");
             case LEASES -> counter("scheduler_leases", "Grants: one for each box of each run.");
+            case LEASES_UNPAID ->
+                counter("scheduler_leases_unpaid", "Grants within one household, which earn nothing.");
             case LEASES_ABROAD -> counter("scheduler_leases_abroad", "Runs granted to homes of other regions.");
             case LEASES_CENTRAL ->
                 counter(
