@@ -1,0 +1,15 @@
+# A site that was cut off from the others froze a live channel
+
+**Found by** a model tester of the record of requests.
+
+**How it showed.** Five homes of eight stood still for a whole 60 s cut, and were given an old playlist with 200. Two sites of three were well.
+
+**Cause.** The cut-off origin kept repeating its last edge, and `EdgeProbe` took any edge as final. That origin also called the healthy shard down, which each answer passed on.
+
+**Fix.** A home keeps each edge with its age. Only one that has moved within a segment and a quarter is final. Otherwise the probe asks two other schedulers and one abroad, suspect or not, and avoids a shard that proves to be behind. A shard calls another down only if every origin that it hears agrees, and it hears at least half. A pass is good at any origin, so a home takes it to the others once its shard names only those that it is avoiding.
+
+**Tried or considered.** Silencing an origin that reaches no other would silence the last survivor. Counting origins is not enough either: with two sites, each is half.
+
+**Cost.** While a channel stands still or has ended, a probe is up to four asks, and waits a few tenths of a second for a dead scheduler. A home that reaches only cut-off schedulers still cannot tell that from a stalled encoder.
+
+**Test.** `CutLinksTest` makes seeded cuts, whole sites and single directions; 24 of its 40 seeds failed before. Also `CutOffServersTest.oneOriginsWordDoesNotMakeAShardDown` and `aLiveSegmentIsFoundAtAnOriginThatNoShardHears`.
