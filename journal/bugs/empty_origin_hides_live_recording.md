@@ -11,7 +11,7 @@ An operator who waits for that before replacing the other origin would lose the 
 counts as one segment until another origin has been asked. The count is kept apart from `origin_segments_lacking`, which decides whether it
 lends: in a cluster with only channels, one missed segment would be over 1% of the catalogue.
 
-**What is left.** An origin that has part of a recording, and no other origin in reach, cannot know that there is more.
+**What is left.** An origin that has part of a recording, and no other origin in reach, cannot know that there is more. It now [says so](half_a_recording_is_healthy.md).
 
 **Cost.** An origin is unhealthy for the moment that it takes to fetch live segments that it missed.
 

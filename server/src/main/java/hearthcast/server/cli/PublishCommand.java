@@ -117,7 +117,7 @@ public final class PublishCommand extends OperatorCommand {
      * Lets a title appear while only one origin is well. Off, since that origin's disk then holds the only copy until the
      * others catch up. Turn it on in an outage, and keep the package. See journal/two-copies.md.
      */
-    @Option(names = "--one-copy", description = "Publishes an on-demand title even if only one origin takes it.")
+    @Option(names = "--one-copy", description = "Confirms a title or a recording even if only one origin takes it.")
     boolean oneCopy;
 
     @Mixin
@@ -256,12 +256,17 @@ public final class PublishCommand extends OperatorCommand {
         }
     }
 
-    private void follow(ClusterDir cluster, ControlClient control, Destination destination, String title)
+    private void follow(ClusterDir cluster, ControlClient control, ClusterDestination destination, String title)
             throws IOException, InterruptedException {
         if (preheat) {
             err().println("--preheat adds nothing to --live: segments spread as they are published.");
         }
         long endAfterMs = endAfterS == null ? LiveStream.USUAL_END : TimeUnit.SECONDS.toMillis(endAfterS);
+        try {
+            destination.resume(title);
+        } catch (IOException e) {
+            warn("cannot send what an earlier run has left: " + e.getMessage());
+        }
         LiveChannel channel = new LiveChannel(
                 destination, title, source.input(manifests, cluster), endAfterMs, standby, err()::println);
         LiveChannel.State last = LiveLoop.run(
@@ -270,6 +275,9 @@ public final class PublishCommand extends OperatorCommand {
                         last == LiveChannel.State.ENDED
                                 ? "The stream has ended."
                                 : title + " has been unpublished or replaced.");
+        if (last == LiveChannel.State.ENDED && !oneCopy) {
+            destination.awaitSecondCopy(title, err()::println);
+        }
     }
 
     private void printPaths(String title, List<String> entries) {

@@ -70,6 +70,10 @@ final class Housekeeper implements AutoCloseable {
                 ? Map.of()
                 : ServerSurvey.of(client, asked, TIMEOUT, BusyTitles.PATH, int[].class)
                         .answers();
+        candidates
+                .keySet()
+                .removeAll(
+                        Leftovers.mayBeListed(now.pages(), now.settings().spec().origins(), answers.keySet()));
         List<Integer> unused = leftovers.unused(candidates, asked, answers, System.nanoTime());
         if (!unused.isEmpty()) {
             List<Integer> ids = unused.subList(0, Math.min(unused.size(), MOST_PER_COMMAND));

@@ -4,6 +4,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.core.catalog.Title;
+import hearthcast.server.directory.Keepers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -47,6 +48,20 @@ final class Leftovers {
             page.drafts().keySet().forEach(id -> candidates.put(id, DRAFTS_KEPT));
         }
         return candidates;
+    }
+
+    /** The earlier editions of live titles that have a silent keeper. Only keepers can tell which of those a title still lists. */
+    static Set<Integer> mayBeListed(Collection<CatalogPage> pages, List<Server> origins, Set<Server> answering) {
+        Set<String> unheard = pages.stream()
+                .flatMap(page -> page.titles().values().stream())
+                .filter(title -> title.live() && !answering.containsAll(Keepers.of(title.id(), origins)))
+                .map(Title::name)
+                .collect(Collectors.toSet());
+        return pages.stream()
+                .flatMap(page -> page.withdrawn().entrySet().stream())
+                .filter(edition -> unheard.contains(edition.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /**

@@ -7,6 +7,7 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.directory.Keepers;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;

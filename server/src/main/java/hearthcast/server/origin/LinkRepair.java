@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class LinkRepair implements Chores.Round {
     /** Each peer's {@link OriginWatch.Standing#relinked} when this origin was last level with it. */
     private final Map<Server, Long> levelAt = new HashMap<>();
 
+    /** Titles whose links have come from one origin, which may have had old ones. */
+    private final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable String problem = "not compared with the other origins yet";
 
     LinkRepair(OriginStore store, Supplier<Listing> listing, OtherOrigins peers) {
@@ -45,16 +50,25 @@ final class LinkRepair implements Chores.Round {
                 : "those of in-place titles may be old: " + now;
     }
 
+    void suspect(int title) {
+        suspected.add(title);
+    }
+
     @Override
     public Duration run() {
+        List<Integer> copied = List.copyOf(suspected);
+        copied.forEach(suspected::remove);
         Map<Server, OriginWatch.Standing> standings = peers.standings();
+        if (!copied.isEmpty()) {
+            levelAt.keySet().retainAll(standings.keySet());
+        }
         String failure =
                 problem != null && standings.isEmpty() && !inPlace().isEmpty() ? "no other origin is in reach" : null;
         for (Map.Entry<Server, OriginWatch.Standing> peer : standings.entrySet()) {
             Long relinked = peer.getValue().relinked();
             try {
-                if (relinked != OriginWatch.Standing.NOT_KEPT && !relinked.equals(levelAt.get(peer.getKey()))) {
-                    for (int title : inPlace()) {
+                if (relinked != OriginWatch.Standing.NOT_KEPT) {
+                    for (int title : relinked.equals(levelAt.remove(peer.getKey())) ? copied : inPlace()) {
                         compare(peer.getKey(), title);
                     }
                     levelAt.put(peer.getKey(), relinked);

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.server.source.SourceAccess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,5 +79,12 @@ record Links(int title, Permit permit, List<SourceLink> links) {
 
     Links {
         links = List.copyOf(links);
+    }
+
+    /** Whether the other origin's, for the same keys, would gain anything from these. */
+    boolean hasNewerThan(Links other) {
+        Map<Long, Long> stamps = other.links.stream().collect(Collectors.toMap(SourceLink::key, SourceLink::stamp));
+        return permit.stamp > other.permit.stamp
+                || links.stream().anyMatch(link -> link.stamp() > stamps.getOrDefault(link.key(), -1L));
     }
 }

@@ -6,13 +6,17 @@ import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.directory.Keepers;
 import hearthcast.server.source.SourceAccess;
+import hearthcast.transport.media.Location;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -56,7 +62,7 @@ public final class OriginClient implements AutoCloseable {
     private static final Duration JUST_FAILED = Duration.ofSeconds(5);
 
     /** Writes that take longer than this cannot keep up with a live ladder. */
-    private static final Duration SLOW_WRITE = Duration.ofMillis(250);
+    static final Duration SLOW_WRITE = Duration.ofMillis(250);
 
     /** A call is taken from an origin whose write has taken this long, if another can have it. */
     private static final Duration HUNG_WRITE = Duration.ofSeconds(2);
@@ -65,6 +71,9 @@ public final class OriginClient implements AutoCloseable {
 
     /** A channel's keepers and two more. Each further origin would only hand the upload to the same keepers again. */
     private static final int MOST_TRIED = Keepers.COUNT + 2;
+
+    /** In the cluster's folder. */
+    private static final String SPOOL = "spool";
 
     private static final int TITLES_PER_CALL = 200;
     private static final int MAX_SEGMENTS_PER_UPLOAD = 256;
@@ -91,6 +100,7 @@ public final class OriginClient implements AutoCloseable {
 
     private final OriginAddresses addresses;
     private final OriginWatch watch;
+    private final Spool spool;
     private final SecondCopies secondCopies;
     private final long openedNs = System.nanoTime();
     private final Headway headway = new Headway(System::nanoTime);
@@ -105,7 +115,8 @@ public final class OriginClient implements AutoCloseable {
     private OriginClient(ClusterDir cluster) {
         addresses = new OriginAddresses(cluster.spec().origins());
         watch = new OriginWatch(AdminClient.operator(cluster), addresses);
-        secondCopies = new SecondCopies(watch, Runtime.getRuntime().maxMemory() / 4);
+        spool = new Spool(cluster.path().resolve(SPOOL), Runtime.getRuntime().maxMemory() / 4);
+        secondCopies = new SecondCopies(watch, spool);
     }
 
     public static OriginClient open(ClusterDir cluster) {
@@ -158,6 +169,44 @@ public final class OriginClient implements AutoCloseable {
             }
             throw refusal;
         }
+    }
+
+    /** Whether there may be anything to {@link #resume}. */
+    public boolean hasSpooled() throws IOException {
+        return spool.hasFiles();
+    }
+
+    /** Sends the live segments that earlier publishers of this name, with this cluster folder, could not give two origins. */
+    public void resume(String name, Listing listing) throws IOException {
+        secondCopies.resume(name, listing);
+    }
+
+    /**
+     * Returns once all of a live title that has ended is on {@linkplain Sites#areEnough enough} origins.
+     *
+     * @param patience how long it waits while no copy is added
+     * @param waiting hears how many segments are short of copies, at first
+     * @return how many still are
+     */
+    public int awaitCopies(int title, Duration patience, IntConsumer waiting) throws IOException {
+        int fewest = Integer.MAX_VALUE;
+        long untilNs = 0;
+        while (watch.all().size() > 1) {
+            Long index = persist(() -> newest(title), _ -> {}).get(TrackLayout.INDEX_TRACK);
+            int left = persist(() -> secondCopies.countShort(title, index == null ? null : read(index)), _ -> {});
+            if (left > 0 && fewest == Integer.MAX_VALUE) {
+                waiting.accept(left);
+            }
+            if (left < fewest) {
+                fewest = left;
+                untilNs = System.nanoTime() + patience.toNanos();
+            }
+            if (left == 0 || System.nanoTime() - untilNs >= 0) {
+                return left;
+            }
+            Pause.of(RETRY_AFTER);
+        }
+        return 0;
     }
 
     /**
@@ -223,9 +272,7 @@ public final class OriginClient implements AutoCloseable {
     }
 
     private List<Server> among(long bits) {
-        return watch.all().stream()
-                .filter(origin -> (bits >>> origin.index() & 1) != 0)
-                .toList();
+        return Keepers.among(bits, watch.all());
     }
 
     private static int titleOf(List<Segment> signed) {
@@ -387,6 +434,33 @@ public final class OriginClient implements AutoCloseable {
                 watch.all());
     }
 
+    /** Of these links of one title, the keys that each origin in reach would read from the same place in the same way, by its name. */
+    public Map<String, Set<Long>> linked(int title, SourceAccess access, Map<Long, Location> places)
+            throws IOException {
+        List<List<Long>> parts = places.keySet().stream()
+                .sorted()
+                .gather(Gatherers.windowFixed(HASHES_PER_CALL))
+                .toList();
+        return onEach(origin -> {
+                    Set<Long> same = new HashSet<>();
+                    for (List<Long> keys : parts) {
+                        byte[] json = call(
+                                origin,
+                                "POST",
+                                OriginRoutes.LINK_COPIES + "?title=" + title,
+                                Json.MAPPER.writeValueAsBytes(keys));
+                        Links held = Json.MAPPER.readValue(json, Links.class);
+                        held.links().stream()
+                                .filter(link -> link.location().equals(places.get(link.key()))
+                                        && held.permit().accessFor(link).equals(access))
+                                .forEach(link -> same.add(link.key()));
+                    }
+                    return Map.entry(origin.name(), same);
+                })
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
     /** Changes whenever an in-place title's URLs or headers do, by the word of the origins in reach. */
     public long linksVersion(int title) throws IOException {
         return onEach("GET", OriginRoutes.LINKS + "?title=" + title, new byte[0]).stream()
@@ -448,7 +522,7 @@ public final class OriginClient implements AutoCloseable {
     public void trim(int title, int track, int beforeSequence) throws IOException {
         String query = "?title=" + title + "&track=" + track + "&before=" + beforeSequence;
         long floor = SegmentKey.of(title, track, beforeSequence);
-        secondCopies.forget(key -> SegmentKey.rendition(key) == SegmentKey.rendition(floor) && key < floor);
+        spool.forget(key -> SegmentKey.rendition(key) == SegmentKey.rendition(floor) && key < floor);
         long startNs = System.nanoTime();
         onEach(
                 mayHold(title),
@@ -516,21 +590,25 @@ public final class OriginClient implements AutoCloseable {
         return atNs != null && startNs - atNs < JUST_FAILED.toNanos();
     }
 
-    /** Tries origins in the title's order, so that two publishers of one stream meet at the same one. A disk that lags comes late. */
+    /** Tries origins in the title's order, so that two publishers of one stream meet at the same one. One that is cut off from the other servers, or whose disk lags, comes late. */
     private <T> T onAny(int title, Duration slowWrite, Call<T> call) throws IOException {
         return onceStarted(() -> {
             failedNs.values().removeIf(atNs -> System.nanoTime() - atNs > TRIED_LAST.toNanos());
             List<Exception> failures = new ArrayList<>();
-            var _ = keepers(title); // Notes them as in use.
             List<Server> usable = candidates(Keepers.ranked(title, watch.all())).stream()
                     .limit(MOST_TRIED)
                     .toList();
             List<Server> lagging = usable.stream()
                     .filter(origin -> lags(origin, slowWrite, System.nanoTime()))
                     .toList();
+            // The others would only hand a live upload to its first keeper.
+            List<Server> serving = keepers(title).stream()
+                    .filter(origin -> !watch.isIdle(origin))
+                    .toList();
             for (Server origin : usable.stream()
                     .sorted(Comparator.<Server, Boolean>comparing(failedNs::containsKey)
-                            .thenComparing(lagging::contains))
+                            .thenComparing(lagging::contains)
+                            .thenComparing(origin -> !serving.contains(origin)))
                     .toList()) {
                 try {
                     return call.on(origin);

@@ -125,7 +125,9 @@ public final class OriginProcess implements AutoCloseable {
         OtherOrigins peers = new OtherOrigins(watch);
         own = new OwnChannels(me, () -> directory.spec().origins(), watch);
         channels.serve(admin, own, peers);
-        repair = new Repair(store, directory::listing, peers, own, this::onStored);
+        LinkRepair links = new LinkRepair(store, directory::listing, peers);
+        repair = new Repair(
+                store, directory::listing, peers, own, new Refill(store, peers, this::onStored, links::suspect));
         cache = new SourceCache(dataDir.resolve("cache"), verifier, directory::manifestKeys, cacheBytes);
         sources = new Sources(store, peers, directory::listing, relister, System::nanoTime);
         reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair, directory::catalog, own));
@@ -165,8 +167,8 @@ public final class OriginProcess implements AutoCloseable {
             origin.with(Origin::leaveEdgesToStore);
             directory.onChange(chores.repeat("follow its live titles", this::followChannels));
             startRepairs(chores, watch);
-            LinkRepair links = new LinkRepair(store, directory::listing, peers);
             chores.repeat("compare links", links);
+            admin.health("segments", repair::problem);
             admin.health("links", links::problem);
         }
         decideLending();
@@ -175,7 +177,8 @@ public final class OriginProcess implements AutoCloseable {
         admin.health("chores", chores::problem);
         report(admin);
         TitleFaults.serve(admin, repair, sources);
-        routes = new OriginRoutes(store, directory, peers, repair, partials, own, channels, this::onStored);
+        routes = new OriginRoutes(
+                store, directory, peers, repair, partials, own, channels, () -> share() == 0, this::onStored);
         admin.ready();
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }
@@ -261,7 +264,7 @@ public final class OriginProcess implements AutoCloseable {
             mendNow.run();
             return SWEEP_EVERY;
         }));
-        chores.repeat("catch up with live titles", repair::catchUpLive);
+        directory.onChange(chores.repeat("catch up with live titles", repair.live()));
         chores.repeat("try failing sources again", sources::retry);
         chores.repeat("sample a source", sources::sample);
         chores.repeat("scrub the store", new Scrub(store, directory::catalog, repair, disk));
@@ -364,7 +367,7 @@ public final class OriginProcess implements AutoCloseable {
         metrics.gauge(
                 "origin_segments_lacking",
                 "Segments of the catalogue that are missing or damaged here.",
-                repair::lacking);
+                repair::lackingWithLive);
         metrics.counter(
                 "origin_read_through_bytes",
                 "Live segments fetched from their keepers, for viewers.",
@@ -379,7 +382,6 @@ public final class OriginProcess implements AutoCloseable {
         metrics.gauge("origin_cache_bytes", "Disk that segments of in-place titles take.", cache::usedBytes);
         sources.report(admin);
         metrics.gauge("origin_titles_unknown", "Titles on its disk that control knows nothing of.", janitor::strays);
-        admin.health("segments", repair::problem);
         admin.health("disk", disk::problem);
     }
 }

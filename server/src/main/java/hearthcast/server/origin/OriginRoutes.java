@@ -3,6 +3,7 @@ package hearthcast.server.origin;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
@@ -15,6 +16,7 @@ import hearthcast.daemon.admin.Handler;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Keepers;
 import hearthcast.server.scheduler.Arguments;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentCodec;
@@ -25,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -45,6 +49,7 @@ final class OriginRoutes {
     static final String NEWEST = "/origin/newest";
     static final String TERM = "/origin/term";
     static final String STOCK = "/origin/stock";
+    static final String INVENTORY = "/origin/inventory";
     static final String COPIES = "/origin/copies";
     static final String LINKS = "/origin/links";
     static final String HEADERS = "/origin/headers";
@@ -85,6 +90,7 @@ final class OriginRoutes {
     private final Repair repair;
     private final PartialUploads partials;
     private final DiskWatch disk;
+    private final BooleanSupplier isIdle;
     private final LongConsumer onStored;
     private final DiskCalls writers = new DiskCalls("origin-write");
     private final DiskCalls readers = new DiskCalls("origin-read");
@@ -98,6 +104,7 @@ final class OriginRoutes {
             PartialUploads partials,
             OwnChannels own,
             StalledChannels stalled,
+            BooleanSupplier isIdle,
             LongConsumer onStored) {
         this.store = store;
         this.fence = new Fence(store);
@@ -108,6 +115,7 @@ final class OriginRoutes {
         this.disk = store.disk();
         this.own = own;
         this.stalled = stalled;
+        this.isIdle = isIdle;
         this.onStored = onStored;
     }
 
@@ -139,6 +147,7 @@ final class OriginRoutes {
         admin.route("GET", NEWEST, Access.SERVER, small, reading(routes, OriginRoutes::newest));
         admin.route("GET", TERM, Access.SERVER, small, reading(routes, OriginRoutes::word));
         admin.route("PUT", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::claim));
+        admin.route("GET", INVENTORY, Access.SERVER, small, reading(routes, OriginRoutes::inventory));
         admin.route("GET", STOCK, Access.SERVER, small, reading(routes, OriginRoutes::stock));
         admin.route(
                 "PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, intake::copy, writing(routes, OriginRoutes::putCopies));
@@ -198,7 +207,7 @@ final class OriginRoutes {
         long circle = request.optional("circle") == null ? own.with(peers.all()) : request.number("circle");
         Fence.titles(segments).forEach(title -> fence.widen(title, circle));
         fence.putCopies(segments, term(request));
-        segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
+        segments.forEach(this::onPublished);
         return AdminReply.empty();
     }
 
@@ -311,7 +320,12 @@ final class OriginRoutes {
             repair.suspect(title);
             throw taken;
         }
-        segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
+        segments.forEach(this::onPublished);
+    }
+
+    private void onPublished(Segment segment) {
+        onStored.accept(SegmentCodec.key(segment));
+        repair.live().onPublished(SegmentCodec.key(segment));
     }
 
     private static List<Segment> decode(byte[] body) {
@@ -327,9 +341,9 @@ final class OriginRoutes {
         return title != null && title.live();
     }
 
-    private AdminReply busy() {
+    private AdminReply busy() throws IOException {
         Set<Integer> busy = new TreeSet<>(uploading.recent());
-        busy.addAll(Inheritance.needed(directory.listing(), store, own::keeps));
+        busy.addAll(Inventory.neededEditions(directory.listing(), store, own::keeps));
         return AdminReply.json(busy);
     }
 
@@ -439,6 +453,16 @@ final class OriginRoutes {
                 request.optional("track") == null ? store.stock(title) : store.stock(title, track(request)));
     }
 
+    private AdminReply inventory(AdminRequest request) throws IOException {
+        int id = Arguments.title(request);
+        Title title = directory.catalog().title(id);
+        boolean isLevel = title != null && title.live() && repair.live().isSure(title);
+        boolean hasIndex = !store.stock(id, TrackLayout.INDEX_TRACK).isEmpty();
+        Inventory inventory = Objects.requireNonNullElse(Inventory.at(store, id), Inventory.NONE);
+        boolean isLast = inventory.hasEnded() || (title != null && !title.live());
+        return AdminReply.json(new Inventory.Report(inventory, hasIndex && (isLast || isLevel)));
+    }
+
     private AdminReply copies(AdminRequest request) {
         List<Segment> found = new ArrayList<>();
         long bytes = 0;
@@ -468,7 +492,9 @@ final class OriginRoutes {
                 disk.isStuck(),
                 disk.writeMs(),
                 true,
-                stalled.frozenIds()));
+                stalled.frozenIds(),
+                List.copyOf(repair.live().lacking().keySet()),
+                isIdle.getAsBoolean()));
     }
 
     private static int term(AdminRequest request) {

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which origins answer, by probing them. A large call to a frozen origin looks just like one over a
@@ -63,6 +64,8 @@ final class OriginWatch implements AutoCloseable {
      * @param writeMs see {@link DiskWatch#writeMs}
      * @param readsThrough whether it serves live editions that it does not keep
      * @param frozen the ids of those that it keeps and that stand still
+     * @param incomplete the ids of those that it keeps and lacks some of
+     * @param idle whether it has no share of the cap, as when it is cut off from the other servers
      */
     record Standing(
             long lacking,
@@ -71,9 +74,11 @@ final class OriginWatch implements AutoCloseable {
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean stuck,
             @JsonSetter(nulls = Nulls.AS_EMPTY) long writeMs,
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean readsThrough,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> frozen) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> frozen,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> incomplete,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle) {
         Standing(long lacking, long unshared, long relinked, boolean stuck, long writeMs) {
-            this(lacking, unshared, relinked, stuck, writeMs, false, List.of());
+            this(lacking, unshared, relinked, stuck, writeMs, false, List.of(), List.of(), false);
         }
 
         /** What an origin of an earlier version has for {@code relinked}. */
@@ -88,6 +93,7 @@ final class OriginWatch implements AutoCloseable {
     }
 
     private final AdminClient http;
+    private final Duration callTimeout;
     private final String probePath;
     private final Function<OriginWatch, List<Server>> origins;
     private final Supplier<List<Server>> probed;
@@ -103,19 +109,25 @@ final class OriginWatch implements AutoCloseable {
 
     /** Takes over the client. */
     OriginWatch(AdminClient http, Server me, Supplier<List<Server>> origins) {
-        this(http, "?for=" + me.index(), _ -> origins.get(), origins);
+        this(http, me, origins, CALL_TIMEOUT);
+    }
+
+    OriginWatch(AdminClient http, Server me, Supplier<List<Server>> origins, Duration callTimeout) {
+        this(http, "?for=" + me.index(), _ -> origins.get(), origins, callTimeout);
     }
 
     OriginWatch(AdminClient http, OriginAddresses addresses) {
-        this(http, "", watch -> addresses.now(watch::wasNeverHeard), addresses::candidates);
+        this(http, "", watch -> addresses.now(watch::wasNeverHeard), addresses::candidates, CALL_TIMEOUT);
     }
 
     private OriginWatch(
             AdminClient http,
             String query,
             Function<OriginWatch, List<Server>> origins,
-            Supplier<List<Server>> probed) {
+            Supplier<List<Server>> probed,
+            Duration callTimeout) {
         this.http = http;
+        this.callTimeout = callTimeout;
         this.probePath = OriginRoutes.STANDING + query;
         this.probed = probed;
         this.origins = origins;
@@ -171,10 +183,22 @@ final class OriginWatch implements AutoCloseable {
                                 !other.stuck() && other.writeMs() * QUICKER < DiskWatch.LONGEST_WRITE.toMillis());
     }
 
+    /** Whether it could serve no viewer, at its last probe. */
+    boolean isIdle(Server origin) {
+        Standing standing = standings.get(origin);
+        return standing != null && standing.idle();
+    }
+
     /** How long its disk took for a write, at its last probe. Zero if that is not known. */
     long writeMs(Server origin) {
         Standing standing = standings.get(origin);
         return standing == null ? 0 : standing.writeMs();
+    }
+
+    /** Null unless it answered its last probe. */
+    @Nullable
+    Standing standing(Server origin) {
+        return standings.get(origin);
     }
 
     /** Of those that answered their last probe. */
@@ -215,8 +239,19 @@ final class OriginWatch implements AutoCloseable {
     }
 
     byte[] call(Server origin, String method, String path, byte[] body, BooleanSupplier giveUp) throws IOException {
-        FutureTask<byte[]> answer =
-                new FutureTask<>(() -> http.withTimeout(CALL_TIMEOUT).send(origin, method, path, body));
+        return call(origin, () -> http.withTimeout(callTimeout).send(origin, method, path, body), giveUp);
+    }
+
+    /** For a large answer, which may take as long as a slow link needs. */
+    byte[] download(Server origin, String path, byte[] question) throws IOException {
+        return call(
+                origin,
+                () -> http.withTimeoutForSilence(callTimeout).send(origin, "POST", path, question),
+                () -> isSilent(origin));
+    }
+
+    private byte[] call(Server origin, Callable<byte[]> exchange, BooleanSupplier giveUp) throws IOException {
+        FutureTask<byte[]> answer = new FutureTask<>(exchange);
         Thread.startVirtualThread(answer);
         long startNs = System.nanoTime();
         try {

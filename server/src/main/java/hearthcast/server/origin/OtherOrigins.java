@@ -68,15 +68,21 @@ final class OtherOrigins {
         return watch.standings();
     }
 
+    /** By its last word, of a live edition that it keeps. */
+    boolean lacksSomeOf(Server peer, int title) {
+        OriginWatch.Standing standing = watch.standing(peer);
+        return standing != null && standing.incomplete().contains(title);
+    }
+
     long unshared() {
         return firstCount
                 + unshared.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** The same for one origin, which is asking, and so may just have come back. */
+    /** The same for one origin, which is asking, and so may just have come back. It changes with the list of origins too, since uploads went by the old one. */
     long unsharedWith(int asker) {
         watch.need(all().stream().filter(peer -> peer.index() == asker).toList());
-        return firstCount + unshared.getOrDefault(asker, 0L);
+        return firstCount + all().hashCode() + unshared.getOrDefault(asker, 0L);
     }
 
     long relinked() {
@@ -176,8 +182,7 @@ final class OtherOrigins {
 
     private static List<Segment> copies(OriginWatch watch, Server origin, String path, List<Long> keys)
             throws IOException {
-        List<Segment> segments =
-                SegmentCodec.decode(watch.call(origin, "POST", path, Json.MAPPER.writeValueAsBytes(keys)));
+        List<Segment> segments = SegmentCodec.decode(watch.download(origin, path, Json.MAPPER.writeValueAsBytes(keys)));
         if (segments == null) {
             throw new IOException(origin.name() + " did not answer with segments");
         }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.catalog.Title;
+import hearthcast.server.directory.Keepers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -13,6 +13,7 @@ import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
 import java.io.IOException;
+import java.io.Reader;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +85,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
         this.catalog = catalog;
         this.own = own;
         this.live = new LiveReads(
-                title -> own.nearestFirst(peers.reachable(own.otherKeepers(title))),
+                this::holders,
                 (keeper, key) -> genuine(key, peers.liveCopy(keeper, key)),
                 Runtime.getRuntime().maxMemory() / 8);
         this.disk = store.disk();
@@ -169,6 +171,18 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
                     failedReads.add(found.isEmpty() && (!isLive || live.isKnownToBePublished(key)) ? 1 : 0);
                     done.accept(found.orElse(null));
                 });
+    }
+
+    /** Whom to ask for a live edition. While none of its keepers has all of it, the rest may be with those that kept it before. */
+    private List<Server> holders(int title) {
+        List<Server> keepers = own.nearestFirst(peers.reachable(own.otherKeepers(title)));
+        boolean isIncomplete = keepers.stream().allMatch(keeper -> peers.lacksSomeOf(keeper, title))
+                && (own.keeps(title) ? repair.lacking(title) > 0 : !keepers.isEmpty());
+        return isIncomplete
+                ? Stream.concat(keepers.stream(), own.nearestFirst(peers.reachable()).stream())
+                        .distinct()
+                        .toList()
+                : keepers;
     }
 
     /** A keeper that lacks what another has, or has it damaged, is mended too. */

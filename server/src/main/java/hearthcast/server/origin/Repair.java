@@ -3,18 +3,16 @@ package hearthcast.server.origin;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,14 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,12 +31,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps count of what this origin lacks, and fetches it from the others. Thread-safe.
  *
- * <p>The catalogue says which segments an on-demand title has, and its index which keys. Of a live title that it keeps, the origin wants
- * whatever another holds.
+ * <p>The catalogue says which segments an on-demand title has, and its index which keys. Live titles are left to {@link LiveRepair}.
  */
 final class Repair {
-    private static final int TITLES_AT_ONCE = 4;
-    private static final int KEYS_PER_CALL = 256;
+    static final String LOST = "the other origins lack some of them too";
+
     private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
 
@@ -60,15 +52,11 @@ final class Repair {
     private final Supplier<Listing> listing;
     private final OtherOrigins peers;
     private final OwnChannels own;
-    private final LongConsumer onStored;
+    private final Refill refill;
+    private final LiveRepair live;
     private final Map<Integer, Long> lackingByTitle = new ConcurrentHashMap<>();
-
-    /** What it has yet to copy of live titles. Viewers get that through it, so it counts only against its health. */
-    private final Map<Integer, Long> uncopiedByTitle = new ConcurrentHashMap<>();
-
     private final Map<Integer, List<Long>> keysByTitle = new ConcurrentHashMap<>();
     private final Set<Integer> due = ConcurrentHashMap.newKeySet();
-    private final LongAdder repaired = new LongAdder();
     private volatile long listedSegments;
     private volatile @Nullable String obstacle;
 
@@ -78,31 +66,34 @@ final class Repair {
     private @Nullable Catalog followed;
     private int followedRotations;
 
-    /** {@link #catchUpLive} owns it. By title, each origin's count of what it had not shared when they were last compared. */
-    private final Map<Integer, Map<Server, Long>> unsharedSeen = new HashMap<>();
-
-    /** Likewise. The live titles that were listed before this origin started, or that it has not always kept. */
-    private final Set<Integer> keptBefore = new HashSet<>();
-
-    Repair(OriginStore store, Supplier<Listing> listing, OtherOrigins peers, OwnChannels own, LongConsumer onStored) {
+    Repair(OriginStore store, Supplier<Listing> listing, OtherOrigins peers, OwnChannels own, Refill refill) {
         this.own = own;
         this.store = store;
         this.listing = listing;
         this.peers = peers;
-        this.onStored = onStored;
-        listing.get().catalog().titles().stream().filter(Title::live).forEach(title -> keptBefore.add(title.id()));
+        this.refill = refill;
+        this.live = new LiveRepair(store, listing, peers, own, refill);
     }
 
+    LiveRepair live() {
+        return live;
+    }
+
+    /** Of on-demand titles. Only those decide whether it stands back, since origins keep different live ones. */
     long lacking() {
-        return lackingByTitle.values().stream().mapToLong(Long::longValue).sum();
+        return sum(lackingByTitle);
+    }
+
+    long lackingWithLive() {
+        return lacking() + sum(live.lacking());
     }
 
     long lacking(int title) {
-        return lackingByTitle.getOrDefault(title, 0L);
+        return lackingByTitle.getOrDefault(title, 0L) + live.lacking().getOrDefault(title, 0L);
     }
 
     long repaired() {
-        return repaired.sum();
+        return refill.copied();
     }
 
     /** Judged against the best other origin, so that two which have both lost much never both stand back. */
@@ -126,17 +117,20 @@ final class Repair {
     /** For the health check. */
     @Nullable
     String problem() {
+        String doubt = live.doubt(); // First, since the count that ends a doubt may find something lacking.
         Map<Integer, Long> byTitle = new HashMap<>(lackingByTitle);
-        uncopiedByTitle.forEach((title, count) -> byTitle.merge(title, count, Math::max));
-        long lacking = byTitle.values().stream().mapToLong(Long::longValue).sum();
+        byTitle.putAll(live.lacking());
+        long lacking = sum(byTitle);
         if (lacking == 0) {
-            return null;
+            return doubt;
         }
         String outlook = peers.reachable().isEmpty()
                 ? "no other origin is in reach"
-                : Objects.requireNonNullElse(obstacle, "fetching them from the other origins");
+                : Optional.ofNullable(lackingByTitle.isEmpty() ? null : obstacle)
+                        .or(live::obstacle)
+                        .orElse("fetching them from the other origins");
         if (!listing.get().settings().rotations().isEmpty()
-                && store.outdated().stream().anyMatch(this::isCurrent)) {
+                && store.outdated().stream().anyMatch(byTitle::containsKey)) {
             outlook += "; some are signed with a retired key, which `rotate-keys --manifest-key --retire` mends";
         }
         return "%,d missing or damaged in %,d titles; %s%s"
@@ -146,20 +140,15 @@ final class Repair {
     /** Has the next round look at this title. */
     void suspect(int title) {
         due.add(title);
+        live.suspect(title);
     }
 
     /** Counts what is lacking of a title now, and has the next round look at it. */
     void check(Title title) {
         try {
             store.keepOnly(title.id(), title.nonce());
-            if (!own.stores(title)) {
-                return;
-            }
-            NavigableSet<Long> held = store.stock(title.id());
-            count(title, held);
-            if (held.isEmpty() && peers.exist()) {
-                // Only another origin can say how much there is.
-                countUncopied(title, 1);
+            if (!title.live()) {
+                count(title, store.stock(title.id()));
             }
         } catch (IOException | DirectoryIteratorException e) {
             onUnreadable(title, e);
@@ -193,102 +182,48 @@ final class Repair {
         followedRotations = rotations;
     }
 
-    /** One round over the titles that are due: live ones first, then the most popular. */
+    /** One round over the titles that are due, the most popular first. */
     Duration mendDue() throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         long before = repaired();
         Catalog now = listing.get().catalog();
         lackingByTitle.keySet().removeIf(id -> !isCurrent(id));
-        uncopiedByTitle.keySet().removeIf(id -> !isCurrent(id));
         due.removeIf(id -> now.title(id) == null);
         keysByTitle.keySet().removeIf(id -> now.title(id) == null);
-        List<Callable<Boolean>> jobs = due.stream()
-                .map(now::title)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(Title::live)
-                        .thenComparingDouble(Title::popularity)
-                        .reversed())
-                .<Callable<Boolean>>map(title -> () -> mend(title))
-                .toList();
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                TITLES_AT_ONCE,
-                Thread.ofPlatform().daemon().name("origin-repair-", 0).factory())) {
-            for (Future<Boolean> job : threads.invokeAll(jobs)) {
-                OriginWatch.await(job, () -> false);
-            }
-        }
-        long idleNs = repaired() == before ? (System.nanoTime() - startNs) * IDLE_FACTOR : 0;
-        return Duration.ofNanos(Math.clamp(idleNs, SHORTEST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
+        Refill.forEach(
+                due.stream()
+                        .map(now::title)
+                        .filter(Objects::nonNull)
+                        .sorted(Comparator.comparingDouble(Title::popularity).reversed())
+                        .toList(),
+                this::mend);
+        return repaired() == before ? Collections.max(List.of(SHORTEST_PAUSE, restAfter(startNs))) : SHORTEST_PAUSE;
     }
 
-    /**
-     * Compares its live titles with an origin that has taken something and could not pass it on to this one. A title that
-     * others may have kept before is compared with every origin once, and any other only with its keepers. From one thread.
-     */
-    Duration catchUpLive() {
-        List<Title> live =
-                listing.get().catalog().titles().stream().filter(Title::live).toList();
-        Map<Server, OriginWatch.Standing> standings = peers.standings();
-        Set<Integer> ids = live.stream().map(Title::id).collect(Collectors.toSet());
-        unsharedSeen.keySet().retainAll(ids);
-        keptBefore.retainAll(ids);
-        for (Title title : live) {
-            if (!own.stores(title)) {
-                keptBefore.add(title.id());
-                unsharedSeen.remove(title.id());
-                continue;
-            }
-            Map<Server, Long> seen = unsharedSeen.computeIfAbsent(title.id(), _ -> new HashMap<>());
-            for (Server peer : keptBefore.contains(title.id()) ? peers.all() : own.otherKeepers(title.id())) {
-                OriginWatch.Standing standing = standings.get(peer);
-                if (standing == null || Objects.equals(seen.get(peer), standing.unshared())) {
-                    continue;
-                }
-                if (catchUp(peer, title)) {
-                    seen.put(peer, standing.unshared());
-                } else {
-                    standings.remove(peer); // It is spared the rest of this round.
-                }
-            }
-        }
-        return SHORTEST_PAUSE;
+    /** The pause after a search that began then, and has fetched nothing. */
+    static Duration restAfter(long startNs) {
+        return Duration.ofNanos(Math.min((System.nanoTime() - startNs) * IDLE_FACTOR, LONGEST_PAUSE.toNanos()));
     }
 
-    private boolean catchUp(Server peer, Title title) {
-        try {
-            if (fetchFrom(peer, title, store.stock(title.id()))) {
-                suspect(title.id()); // Which settles its health.
-            }
-            return true;
-        } catch (IOException | BadInput | DirectoryIteratorException _) {
-            suspect(title.id()); // Which reports the obstacle.
-            return false;
-        }
-    }
-
-    /** Stores what another origin sent, if it is the publisher's. */
+    /** See {@link Refill#accept}. */
     void accept(List<Segment> segments) throws IOException {
-        store.put(segments);
-        repaired.add(segments.size());
-        segments.forEach(segment -> onStored.accept(SegmentCodec.key(segment)));
+        refill.accept(segments);
     }
 
-    /** Returns whether the title is settled; otherwise it stays due. */
-    private boolean mend(Title title) {
+    /** A title that is not settled stays due. */
+    private void mend(Title title) {
         due.remove(title.id());
-        if (!own.stores(title)) {
+        if (title.live()) {
             lackingByTitle.remove(title.id());
-            uncopiedByTitle.remove(title.id());
-            return true;
+            return;
         }
         boolean settled = false;
         try {
             NavigableSet<Long> held = store.stock(title.id());
             int opinions = 0;
             String failure = null;
-            for (Server peer : own.nearestFirst(
-                    title.live() ? peers.reachable(own.otherKeepers(title.id())) : peers.reachable())) {
-                if (opinions >= OPINIONS && !title.live() && count(title, held) == 0) {
+            for (Server peer : own.nearestFirst(peers.reachable())) {
+                if (opinions >= OPINIONS && count(title, held) == 0) {
                     break;
                 }
                 try {
@@ -301,13 +236,10 @@ final class Repair {
             learnKeys(title);
             boolean compared = opinions > 0 || !peers.exist();
             if (count(title, held) > 0) {
-                obstacle = Objects.requireNonNullElse(failure, "the other origins lack some of them too");
+                obstacle = Objects.requireNonNullElse(failure, LOST);
             } else {
                 settled = compared && failure == null;
                 obstacle = failure == null ? obstacle : failure;
-            }
-            if (compared && failure == null) {
-                countUncopied(title, 0);
             }
         } catch (IOException | DirectoryIteratorException e) {
             onUnreadable(title, e);
@@ -316,7 +248,6 @@ final class Repair {
                 due.add(title.id());
             }
         }
-        return settled;
     }
 
     /** What cannot be looked at is not known to be there. */
@@ -327,64 +258,34 @@ final class Repair {
         }
     }
 
-    private void learnKeys(Title title) {
-        TitleIndex index =
-                title.live() || keysByTitle.containsKey(title.id()) ? null : Inheritance.newestIndex(store, title.id());
-        if (index != null) {
+    private void learnKeys(Title title) throws IOException {
+        Inventory inventory = keysByTitle.containsKey(title.id()) ? null : Inventory.at(store, title.id());
+        if (inventory != null) {
             keysByTitle.put(
                     title.id(),
-                    index.files().values().stream()
-                            .flatMap(List::stream)
-                            .filter(piece -> piece.track() == Track.KEYS
-                                    && piece.edition() == Piece.OWN
-                                    && piece.inline() == null)
-                            .map(piece -> piece.key(title.id()))
+                    inventory.listed().stream()
+                            .filter(key -> SegmentKey.track(key) == Track.KEYS && SegmentKey.title(key) == title.id())
                             .toList());
         }
     }
 
-    /** Returns whether the peer had anything that this origin lacked. */
-    private boolean fetchFrom(Server peer, Title title, NavigableSet<Long> held) throws IOException {
-        String filter = title.live() || count(title, held) > 0 ? "" : "&track=" + Track.KEYS;
-        List<Long> wanted = peers.stock(peer, title.id(), filter).stream()
-                .filter(key -> !held.contains(key) && !store.isTrimmed(key))
-                .toList();
-        boolean wasBehind = !wanted.isEmpty();
-        while (!wanted.isEmpty() && listing.get().catalog().title(title.id()) != null) {
-            countUncopied(title, wanted.size());
-            List<Long> asked = wanted.subList(0, Math.min(wanted.size(), KEYS_PER_CALL));
+    private void fetchFrom(Server peer, Title title, NavigableSet<Long> held) throws IOException {
+        String filter = count(title, held) > 0 ? "" : "&track=" + Track.KEYS;
+        refill.fetch(peer, title, peers.stock(peer, title.id(), filter), held, () -> {
             obstacle = null;
-            Links links = peers.links(peer, title.id(), asked);
-            store.put(links);
-            repaired.add(links.links().size());
-            links.links().forEach(link -> held.add(link.key()));
-            fetchCopies(peer, asked.stream().filter(key -> !held.contains(key)).toList(), held);
             count(title, held);
-            wanted = wanted.subList(asked.size(), wanted.size());
-        }
-        return wasBehind;
-    }
-
-    private void fetchCopies(Server peer, List<Long> keys, Set<Long> held) throws IOException {
-        List<Long> left = keys;
-        while (!left.isEmpty()) {
-            List<Segment> copies = peers.copies(peer, left);
-            accept(copies);
-            copies.forEach(segment -> held.add(SegmentCodec.key(segment)));
-            int last = copies.isEmpty() ? -1 : left.indexOf(SegmentCodec.key(copies.getLast()));
-            left = left.subList(last < 0 ? left.size() : last + 1, left.size());
-        }
+            return listing.get().catalog().title(title.id()) != null;
+        });
     }
 
     private long count(Title title, NavigableSet<Long> held) {
         long lacking = Stream.concat(
                         store.damaged(title.id()).stream()
-                                .filter(key ->
-                                        title.live() || SegmentKey.track(key) == Track.KEYS || held.contains(key)),
+                                .filter(key -> SegmentKey.track(key) == Track.KEYS || held.contains(key)),
                         keysByTitle.getOrDefault(title.id(), List.of()).stream().filter(key -> !held.contains(key)))
                 .distinct()
                 .count();
-        for (int track = 0; !title.live() && track < title.tracks().size(); track++) {
+        for (int track = 0; track < title.tracks().size(); track++) {
             int segments = title.tracks().get(track).segments();
             lacking += segments
                     - held.subSet(SegmentKey.of(title.id(), track, 0), SegmentKey.of(title.id(), track, segments))
@@ -398,12 +299,8 @@ final class Repair {
         return lacking;
     }
 
-    private void countUncopied(Title title, long segments) {
-        if (segments > 0 && title.live() && isCurrent(title.id())) {
-            uncopiedByTitle.put(title.id(), segments);
-        } else {
-            uncopiedByTitle.remove(title.id());
-        }
+    private static long sum(Map<Integer, Long> byTitle) {
+        return byTitle.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** A replaced edition is repaired too, but is not counted: publishing again is the cure for a lost title. */

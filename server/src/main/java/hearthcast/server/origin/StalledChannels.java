@@ -10,6 +10,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.server.directory.Keepers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,8 +2,11 @@ package hearthcast.server.origin;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What each origin holds of some keys. One that was heard for only part of them counts as lacking the rest.
@@ -13,6 +16,19 @@ import java.util.Map;
  * @param origins all of them
  */
 public record Stocktake(Map<String, Map<Long, byte[]>> hashes, List<String> silent, List<Server> origins) {
+    /** The same, where an origin holds one of the {@code doubted} keys only if it is {@code confirmed} under its name. */
+    public Stocktake narrowed(Set<Long> doubted, Map<String, Set<Long>> confirmed) {
+        Map<String, Map<Long, byte[]>> left = new TreeMap<>();
+        hashes.forEach((origin, held) -> {
+            Map<Long, byte[]> its = new HashMap<>(held);
+            its.keySet()
+                    .removeIf(key -> doubted.contains(key)
+                            && !confirmed.getOrDefault(origin, Set.of()).contains(key));
+            left.put(origin, its);
+        });
+        return new Stocktake(left, silent, origins);
+    }
+
     public boolean anyHolds(long key) {
         return hashes.values().stream().anyMatch(held -> held.containsKey(key));
     }

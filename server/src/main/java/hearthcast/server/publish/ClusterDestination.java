@@ -45,6 +45,9 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     private static final Duration FOLLOW_EVERY = Duration.ofSeconds(2);
 
+    /** Long enough for an origin's host to restart. */
+    private static final Duration SECOND_COPY_PATIENCE = Duration.ofMinutes(2);
+
     /** With one origin of ten left, that many fail once in 100,000 times. */
     private static final int MOST_DRAWS = 32;
 
@@ -66,6 +69,9 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private long listingNs;
 
     private volatile int expectedViewers;
+
+    /** The live edition that it last wrote, which control's last word may not have yet. */
+    private volatile int written = -1;
 
     public ClusterDestination(ClusterDir cluster, ControlClient control) {
         this.cluster = cluster;
@@ -191,11 +197,13 @@ public final class ClusterDestination implements Destination, AutoCloseable {
             throw new Superseded();
         }
         origins.putInTerm(sign(segments), term);
+        segments.keySet().forEach(key -> written = SegmentKey.title(key));
     }
 
     @Override
     public void putUnlisted(SequencedMap<Long, byte[]> segments) throws IOException {
         origins.putUnlisted(sign(segments));
+        segments.keySet().forEach(key -> written = SegmentKey.title(key));
     }
 
     @Override
@@ -269,6 +277,12 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public Map<String, Set<Long>> linked(
+            int title, Map<Long, Location> places, SourceAccess access, Consumer<String> trouble) throws IOException {
+        return origins.persist(() -> origins.linked(title, access, places), trouble);
+    }
+
+    @Override
     public long linksVersion(int title) throws IOException {
         return origins.linksVersion(title);
     }
@@ -315,6 +329,33 @@ public final class ClusterDestination implements Destination, AutoCloseable {
                 throw new Superseded();
             }
             throw refusal;
+        }
+    }
+
+    /** Sends the segments of this channel that an earlier run left with too few copies. */
+    public void resume(String name) throws IOException {
+        if (origins.hasSpooled()) {
+            origins.resume(name, listingNow());
+        }
+    }
+
+    /** Waits until the recording of a channel that has ended would outlive any one origin. Fails if it gives up. */
+    public void awaitSecondCopy(String name, Consumer<String> notices) throws IOException {
+        Listing last = control.lastListing();
+        Title listed = last == null ? null : last.titleNamed(name);
+        int edition = Math.max(written, listed == null || !listed.live() ? -1 : listed.id());
+        int alone = edition < 0
+                ? 0
+                : origins.awaitCopies(
+                        edition,
+                        SECOND_COPY_PATIENCE,
+                        count -> notices.accept(
+                                "Waiting for a second copy of %,d segments; start the other origins".formatted(count)));
+        if (alone > 0) {
+            throw new IOException(
+                    ("%,d segments of '%s' have no second copy that is in reach. Start the other origins, which fetch them;"
+                                    + " if that copy is lost first, run this again. --one-copy accepts a single copy.")
+                            .formatted(alone, name));
         }
     }
 

@@ -110,6 +110,12 @@ public interface Destination {
         throw new BadInput("this destination cannot serve titles in place");
     }
 
+    /** By origin, those of these keys of one title that it reads from these places with this access. It waits out a broken line. */
+    default Map<String, Set<Long>> linked(
+            int title, Map<Long, Location> places, SourceAccess access, Consumer<String> trouble) throws IOException {
+        throw new BadInput("this destination cannot serve titles in place");
+    }
+
     /** Changes whenever the URLs or headers of an in-place title do. */
     default long linksVersion(int title) throws IOException {
         return 0;

@@ -207,6 +207,12 @@ public final class EditionUpload {
         /** The one hash that each key may have, from whatever has been read or found on any origin. */
         private final Map<Long, byte[]> hashes = new ConcurrentHashMap<>();
 
+        /** Where each link that it has signed leads. */
+        private final Map<Long, Location> places = new ConcurrentHashMap<>();
+
+        /** Whether those replace a listed edition's, which have the same hashes. */
+        private boolean relinks;
+
         private boolean unchanged;
 
         /** Whether enough origins hold the edition that is listed. */
@@ -265,6 +271,10 @@ public final class EditionUpload {
             while (isSame && access != null && !links.isEmpty()) {
                 List<SourceLink> some = links.remove();
                 destination.link(id, some, access, !links.isEmpty(), listener::onTrouble);
+            }
+            if (isSame && access != null) {
+                relinks = true;
+                wasSafe = isSafe(id, takeStock(id));
             }
             return isSame;
         }
@@ -404,6 +414,7 @@ public final class EditionUpload {
                     locations.put(key(id, part), part.location());
                 }
             }
+            places.putAll(locations);
             List<SourceLink> links = locations.isEmpty() ? List.of() : destination.signLinks(segments, locations);
             segments.keySet().removeAll(locations.keySet());
             return links;
@@ -414,8 +425,11 @@ public final class EditionUpload {
         }
 
         private Stocktake takeStock(int id) throws IOException {
-            return destination.hashes(
+            Stocktake stock = destination.hashes(
                     edition.parts().stream().map(part -> key(id, part)).toList(), listener::onTrouble);
+            return access == null || !relinks
+                    ? stock
+                    : stock.narrowed(places.keySet(), destination.linked(id, places, access, listener::onTrouble));
         }
 
         private List<Part> lacking(int id, LongPredicate isHeld) {

@@ -7,7 +7,10 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Publication;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.directory.Keepers;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +72,20 @@ class LeftoversTest {
                 .isEmpty();
         assertThat(leftovers.unused(candidates, asked, Map.of(heard, none, cutOff, none), pauseNs))
                 .containsExactlyInAnyOrder(STORED_BY_AN_OLD_VERSION, REPLACED);
+    }
+
+    @Test
+    void aChannelsEarlierEditionsStayWhileOneOfItsKeepersIsSilent() {
+        List<Server> origins = TestCluster.builder().origins(5).build().origins();
+        Title tv = new Title(2, "tv", title(2, "tv").tracks(), true, 0, 0);
+        List<CatalogPage> pages =
+                List.of(new CatalogPage(Map.of(2, tv, 3, title(3, "film")), Map.of(0, "tv", 1, "film"), Set.of()));
+        List<Server> keepers = Keepers.of(tv.id(), origins);
+        Set<Server> others = new HashSet<>(origins);
+        others.remove(keepers.getLast());
+
+        assertThat(Leftovers.mayBeListed(pages, origins, others)).containsExactly(0);
+        assertThat(Leftovers.mayBeListed(pages, origins, Set.copyOf(keepers))).isEmpty();
     }
 
     private List<Integer> unusedAt(int minute, Integer... busy) {

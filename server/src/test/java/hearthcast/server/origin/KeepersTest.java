@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
+import hearthcast.server.directory.Keepers;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;

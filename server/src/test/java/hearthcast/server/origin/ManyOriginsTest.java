@@ -12,6 +12,7 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.server.directory.Keepers;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -10,6 +10,7 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
@@ -406,6 +407,38 @@ class OriginUploadsTest {
             assertThat(summary(id).permit().access().headers())
                     .isEqualTo(access(base, "right").headers());
             cluster.control.purge("shelf");
+        } finally {
+            store.stop(0);
+        }
+    }
+
+    @Test
+    void newUrlsAreConfirmedOnlyOnceASecondOriginHasTakenThem() throws Exception {
+        HttpServer store = store(Map.of(
+                "index.m3u8",
+                "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n".getBytes(UTF_8),
+                "0.ts",
+                TestSegments.bytes(1_000, 1)));
+        URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
+        try (ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control)) {
+            EditionUpload upload = new EditionUpload(destination, (_, _) -> {}, true);
+            int id = upload.publish(editionAt(base, "old"), "moved").id();
+            // With a stamp from a clock that is ahead, it passes over the headers that the first origin sends.
+            String path = OriginRoutes.LINK_COPIES + "?title=" + id;
+            List<Long> keys = List.of(SegmentKey.of(id, MEDIA, 0));
+            Links old = cluster.admin.post(cluster.origin(1), path, keys, Links.class);
+            Links ahead = new Links(
+                    id, new Links.Permit(old.permit().access(), 2 * old.permit().stamp(), List.of()), old.links());
+            cluster.admin.send(
+                    cluster.origin(1), "PUT", OriginRoutes.LINK_COPIES, Json.MAPPER.writeValueAsBytes(ahead));
+
+            assertThat(upload.publish(editionAt(base, "new"), "moved").id()).isEqualTo(id);
+
+            Links second = cluster.admin.post(cluster.origin(1), path, keys, Links.class);
+            assertThat(second.permit().access().headers())
+                    .isEqualTo(access(base, "new").headers());
+            assertThat(second.links().getFirst().location().url()).hasPath("/new/0.ts");
+            cluster.control.purge("moved");
         } finally {
             store.stop(0);
         }

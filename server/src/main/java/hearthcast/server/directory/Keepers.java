@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.server.directory;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.protocol.Scatter;
@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  */
 public final class Keepers {
     /** Two copies are left while one origin is away. */
-    static final int COUNT = 3;
+    public static final int COUNT = 3;
 
     private Keepers() {}
 
@@ -24,7 +24,7 @@ public final class Keepers {
     }
 
     /** All the origins, keepers first. */
-    static List<Server> ranked(int title, List<Server> origins) {
+    public static List<Server> ranked(int title, List<Server> origins) {
         if (origins.size() <= COUNT) {
             return origins;
         }
@@ -43,8 +43,15 @@ public final class Keepers {
     }
 
     /** A bit for each, by its index. A cluster has at most 64. */
-    static long bits(Collection<Server> origins) {
+    public static long bits(Collection<Server> origins) {
         return origins.stream().mapToLong(origin -> 1L << origin.index()).reduce(0, (a, b) -> a | b);
+    }
+
+    /** Undoes {@link #bits}. */
+    public static List<Server> among(long bits, List<Server> origins) {
+        return origins.stream()
+                .filter(origin -> (bits >>> origin.index() & 1) != 0)
+                .toList();
     }
 
     private static void promote(List<Server> ranked, int place, Predicate<String> sites) {

@@ -1,0 +1,13 @@
+# An origin with nothing of a published recording was healthy
+
+**Found by** a model tester of origins, the cap and sites.
+
+**How it showed.** The only origin lost its disk after an event. Nothing played, and `status` passed.
+
+**Cause.** `Repair` wanted only what the origins in reach had.
+
+**Fix.** No live title is listed before it has an index, so a keeper without one lacks a segment, whatever the others have. What live titles lack now also shows in `explain` and in `origin_segments_lacking`. See [the design](../inventory.md), which has the costs.
+
+**What is left.** If every disk that had an event's last indexes is lost, the rest looks like an event whose publisher died, and its keepers are healthy with it.
+
+**Test.** `RecordingsTest.anOriginWithNothingOfARecordingSaysSo`.
