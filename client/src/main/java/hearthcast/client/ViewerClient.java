@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     private final Resources folder = new Resources();
     private final Loop loop;
     private final HomeHost host;
+    private final GivenIds ids;
 
     private ViewerClient(Resources resources, JoinFile join, Path dataDir, @Nullable String region) throws IOException {
         resources.add(folder).add(FolderLock.take(dataDir));
@@ -35,6 +37,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         loop = resources.add(new Loop("hearthcast-viewer", failure::complete));
         DatagramSocket socket = DatagramSocket.bind(loop, Addresses.ANY);
         host = resources.add(new HomeHost(loop, socket, join, region, dataDir));
+        ids = new GivenIds(host::catalog);
         var _ = failure.thenAccept(problem -> {
             host.abandon(problem);
             loop.close();
@@ -58,22 +61,25 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
-        return host.fetch(segment, deadline, startup, mayDowngrade && hasProvenRungs(segment));
+        return ids.fetch(segment, key -> host.fetch(key, deadline, startup, mayDowngrade && hasProvenRungs(key)));
     }
 
     @Override
     public void prepare(long segment) {
-        host.prepare(segment);
+        tell(segment, host::prepare);
     }
 
     @Override
     public void followsSlowly(long segment) {
-        host.followsSlowly(segment);
+        tell(segment, host::followsSlowly);
     }
 
     @Override
     public CompletableFuture<Integer> outlook(long segment) {
-        return hasProvenRungs(segment) ? host.outlook(segment) : SegmentFetcher.super.outlook(segment);
+        long key = ids.listedKey(segment);
+        return !ids.isSuperseded(segment) && hasProvenRungs(key)
+                ? host.outlook(key)
+                : SegmentFetcher.super.outlook(segment);
     }
 
     /** An application goes by numbers alone, so on any other ladder a lower rung could give it another moment. */
@@ -89,27 +95,30 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
-        return host.fetchNewest(from, deadline);
+        return ids.fetch(from, key -> host.fetchNewest(key, deadline));
     }
 
     @Override
     public void onPublished(long segment) {
-        host.onPublished(segment);
+        tell(segment, host::onPublished);
     }
 
     @Override
     public CompletableFuture<Integer> liveEdge(int rendition) {
-        return host.liveEdge(rendition);
+        long key = SegmentKey.inRendition(rendition, 0);
+        return ids.isSuperseded(key)
+                ? CompletableFuture.completedFuture(-1)
+                : host.liveEdge(SegmentKey.rendition(ids.listedKey(key)));
     }
 
     @Override
     public @Nullable Title findTitle(String name) {
-        return host.findTitle(name);
+        return given(host.findTitle(name));
     }
 
     @Override
     public @Nullable Title lookUpTitle(String name) {
-        return host.lookUpTitle(name);
+        return given(host.lookUpTitle(name));
     }
 
     @Override
@@ -119,7 +128,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     @Override
     public void onPlayedFromCache(long segment) {
-        host.onPlayedFromCache(segment);
+        tell(segment, host::onPlayedFromCache);
     }
 
     @Override
@@ -131,7 +140,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     @Override
     public Catalog catalog() {
         Excerpt held = host.directory().listing();
-        return held.isWhole() ? held.catalog() : new FetchingCatalog(host, held.version());
+        return ids.give(held.isWhole() ? held.catalog() : new FetchingCatalog(host, held.version()));
     }
 
     /** Open requests fail with {@link IllegalStateException}. Callbacks may call it too, so it holds no lock while they run. */
@@ -140,5 +149,15 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         host.close();
         loop.closeWithin(CALLBACK_WAIT_US);
         folder.close();
+    }
+
+    private @Nullable Title given(@Nullable Title listed) {
+        return listed == null ? null : ids.give(listed);
+    }
+
+    private void tell(long segment, LongConsumer news) {
+        if (!ids.isSuperseded(segment)) {
+            news.accept(ids.listedKey(segment));
+        }
     }
 }

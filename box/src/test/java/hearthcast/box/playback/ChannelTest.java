@@ -315,4 +315,23 @@ class ChannelTest extends ChannelStage {
 
         assertThat(states.values()).containsOnly(State.WITHDRAWN);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPausedStandbyWaitsForTheNamesNextChannelUnlessItsOwnWasUnpublished(boolean isUnpublished) throws Exception {
+        start(encoder, "top.m3u8", false);
+        LiveChannel paused = start(encoder, "top.m3u8", true);
+        encode(0, HIGH, LOW);
+        running.clear();
+        cluster.titles.clear();
+        if (isUnpublished) {
+            cluster.editions.clear();
+        }
+        start(encoder, "top.m3u8", false);
+        encode(1, HIGH, LOW);
+        running.add(paused);
+        pass(STEP_MS);
+
+        assertThat(states.get(paused)).isEqualTo(isUnpublished ? State.WITHDRAWN : State.STANDING_BY);
+    }
 }

@@ -183,6 +183,11 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
+    public List<Title> editionsOf(String name) {
+        return catalog().editionsOf(name);
+    }
+
+    @Override
     public boolean isTakeover(int title) {
         return takeovers.contains(title);
     }

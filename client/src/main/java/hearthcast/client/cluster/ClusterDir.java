@@ -234,7 +234,7 @@ public final class ClusterDir {
                     keys.make(id, KeyKind.CERTIFICATE, 0, secrets),
                     keys.make(id, KeyKind.DIRECTORY, 0, secrets),
                     keys.make(id, KeyKind.MANIFEST, 0, secrets),
-                    hex.formatHex(secrets.apply("enrolment")),
+                    EnrolmentToken.stamped(0, hex.formatHex(secrets.apply("enrolment"))),
                     JoinFile.controls(spec),
                     JoinFile.directories(spec),
                     spec.regionNames(),

@@ -179,8 +179,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     }
 
     /**
-     * Blocks to ask for a title that it lacks. Null only if a server has just said that it has none of this name, and no fresher
-     * scheduler has yet to answer.
+     * Blocks to ask for a title that it lacks. Null only if a server that hears control has just said that it has none of this name.
      *
      * @throws TimeoutException if it cannot tell
      */
@@ -486,7 +485,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
                 if (reply.offer().calendarMs() != 0) {
                     calendar = new Reckoning(Instant.ofEpochMilli(reply.offer().calendarMs()));
                 }
-                wished.onReply(listing(), reply.version());
+                wished.onReply(listing(), reply.version(), reply.offer().mayBeOld());
                 if (reply.offer().wantsHead()) {
                     showHead(address);
                 }

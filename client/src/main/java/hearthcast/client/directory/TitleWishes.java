@@ -19,6 +19,7 @@ final class TitleWishes {
         private final Map<String, CompletableFuture<Boolean>> names;
         private final Map<Integer, CompletableFuture<Boolean>> ids;
         private volatile boolean isAnswered;
+        private volatile boolean isSure;
         private volatile boolean hasFoundAny;
 
         private Batch(Map<String, CompletableFuture<Boolean>> names, Map<Integer, CompletableFuture<Boolean>> ids) {
@@ -34,10 +35,13 @@ final class TitleWishes {
             return hasFoundAny;
         }
 
-        /** A server that is behind the home may lack a title, so its silence about one says nothing. */
-        void onReply(Excerpt now, long serversVersion) {
+        /** A server that is behind the home, or has not heard control lately, may lack a title that exists. */
+        void onReply(Excerpt now, long serversVersion, boolean mayBeOld) {
             if (serversVersion >= now.version() || now.isWhole()) {
                 isAnswered = true;
+                if (!mayBeOld) {
+                    isSure = true;
+                }
             }
             names.forEach((name, wish) -> endIf(now.hasAllOf(name), wish));
             ids.forEach((id, wish) -> endIf(now.catalog().title(id) != null, wish));
@@ -45,7 +49,7 @@ final class TitleWishes {
 
         /** Ends the rest, once no further server is to be heard. */
         void end() {
-            Stream.concat(names.values().stream(), ids.values().stream()).forEach(wish -> wish.complete(isAnswered));
+            Stream.concat(names.values().stream(), ids.values().stream()).forEach(wish -> wish.complete(isSure));
         }
 
         boolean isAnswered() {

@@ -9,6 +9,7 @@ import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.enrolment.Enrolment;
@@ -19,6 +20,8 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.transfer.Segment;
@@ -36,7 +39,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -188,6 +193,44 @@ class KeyRotationTest {
             eventually("it is mended", () -> problems.call().isEmpty());
             assertThat(origins.read(SEGMENT).content()).hasSize(1_000);
             assertThat(origins.stock(0)).containsExactlyInAnyOrder(SEGMENT, SEGMENT + 1);
+        }
+    }
+
+    @Test
+    void everyTitleThatIsListedBeforeTheRetirementIsSignedAgain() throws Exception {
+        try (Resources running = new Resources()) {
+            TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
+            ClusterDir dir = cluster.dir();
+            operator = dir.path();
+            Server origin = dir.spec().origins().getFirst();
+            List<Track> tracks = List.of(new Track(8, 1_000, 1_000, 1, Track.NONE));
+            cluster.control().load(List.of(new Title(0, "film", tracks, false, 0, 0)));
+            Set<Integer> read = ConcurrentHashMap.newKeySet();
+            AdminServer admin = running.add(AdminServer.start(dir, origin));
+            running.add(DirectorySync.start(dir, origin, dir.dataDir(origin), admin));
+            // For as long as the old key is accepted, a publisher lists another title during each pass.
+            admin.route("GET", "/origin/manifests", Access.SERVER, 0, request -> {
+                int title = (int) request.number("title");
+                if (read.add(title)
+                        && cluster.control()
+                                        .listing()
+                                        .settings()
+                                        .rotations()
+                                        .getLast()
+                                        .step()
+                                != Rotation.Step.RETIRE) {
+                    cluster.control().load(List.of(new Title(title + 1, "after " + title, tracks, false, 0, 0)));
+                }
+                return AdminReply.bytes(new byte[0]);
+            });
+            admin.ready();
+            run("rotate-keys", "--manifest-key", "--force").output();
+            run("rotate-keys", "--manifest-key", "--retire", "--force").output();
+
+            assertThat(cluster.control().listing().titles())
+                    .hasSizeGreaterThan(1)
+                    .extracting(Title::id)
+                    .isSubsetOf(read);
         }
     }
 

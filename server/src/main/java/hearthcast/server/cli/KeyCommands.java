@@ -3,6 +3,7 @@ package hearthcast.server.cli;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.EnrolmentToken;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
@@ -197,7 +198,7 @@ public final class KeyCommands {
         }
 
         private int replaceToken(ClusterDir cluster, ControlClient control) throws IOException {
-            String token = ClusterDir.randomToken();
+            String token = EnrolmentToken.stamped(control.listing().version(), ClusterDir.randomToken());
             long version = control.setEnrolmentToken(token);
             cluster.join().with(control.listing().settings().spec(), token).write(cluster.joinFile());
             return spread(control, version, "New boxes need the new " + cluster.joinFile() + ".");

@@ -14,6 +14,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.process.Pause;
+import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.KeyWatch;
 import hearthcast.server.control.ControlClient;
@@ -32,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -130,11 +132,20 @@ final class KeyReplacement {
             throw new IOException("no origin answers, and every title would be lost");
         }
         awaitServers();
-        signAgain(origins.stream().filter(origin -> !down.contains(origin)).toList());
+        List<Server> running =
+                origins.stream().filter(origin -> !down.contains(origin)).toList();
+        Set<Integer> done = signAgain(running, Set.of());
+        if (!force) {
+            // A channel may have begun during that long pass, and its publisher would be cut off.
+            done = signAgain(running, done);
+        }
         if (!acceptsEarlier) {
             return finish("What retired keys had signed is now signed with " + newFile() + ".");
         }
         take(Rotation.Step.RETIRE, new byte[0]);
+        // Until an origin has heard of this, it takes more from publishers that have only the earlier key.
+        control.awaitRollout(control.newestChange(), OperatorCommand.SPREAD_LIMIT);
+        signAgain(running, done);
         return finish("Only " + newFile() + " is accepted. Boxes replace the copies that earlier keys signed.");
     }
 
@@ -149,13 +160,17 @@ final class KeyReplacement {
     /**
      * Goes over the titles until a pass finds nothing, since publishers may still be changing over. A live one shows its key
      * only with its next segment, so that is waited for.
+     *
+     * @param done titles on demand that an earlier call has returned
+     * @return those that need no further look
      */
-    private void signAgain(List<Server> origins) throws IOException {
+    private Set<Integer> signAgain(List<Server> origins, Set<Integer> done) throws IOException {
         Resigning resigning = new Resigning(cluster, client);
         ProgressLines progress = new ProgressLines(command.command.commandLine().getErr(), Duration.ofSeconds(2));
         for (int pass = 1; ; pass++) {
             Listing listing = control.listing();
             SortedMap<Integer, String> editions = editions(listing);
+            editions.keySet().removeAll(done);
             Set<String> signed = new TreeSet<>();
             for (Map.Entry<Integer, String> edition : editions.entrySet()) {
                 progress.accept(
@@ -167,7 +182,10 @@ final class KeyReplacement {
                 }
             }
             if (signed.isEmpty() || (pass == MOST_PASSES && force)) {
-                return;
+                return listing.catalog().titles().stream()
+                        .filter(title -> !title.live())
+                        .map(Title::id)
+                        .collect(Collectors.toSet());
             }
             if (pass == MOST_PASSES) {
                 throw new IOException("an earlier key is still signing " + String.join(", ", signed)

@@ -34,6 +34,7 @@ abstract class OperatorCommand implements Callable<Integer> {
     ClusterOption option;
 
     private long confirmedVersion;
+    private boolean confirmsAtEnd = true;
 
     /** Returns the exit status. */
     abstract int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException;
@@ -48,7 +49,7 @@ abstract class OperatorCommand implements Callable<Integer> {
         ClusterDir cluster = option.open();
         try (ControlClient control = new ControlClient(cluster, PATIENCE)) {
             int status = run(cluster, control);
-            return control.newestChange() > confirmedVersion
+            return confirmsAtEnd && control.newestChange() > confirmedVersion
                     ? Math.max(status, confirm(control, control.newestChange()))
                     : status;
         } catch (FileSystemException e) {
@@ -56,6 +57,21 @@ abstract class OperatorCommand implements Callable<Integer> {
         } catch (IOException e) {
             warn(String.valueOf(e.getMessage()));
             return INCOMPLETE;
+        }
+    }
+
+    /** For a command that runs on for hours: reports now, beside its work, where its changes are not in force, and not as it exits. */
+    final void confirmMeanwhile(ControlClient control) {
+        confirmsAtEnd = false;
+        long version = control.newestChange();
+        if (version > confirmedVersion) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    confirm(control, version);
+                } catch (IOException e) {
+                    warn("cannot tell whether the change is in force: " + e.getMessage());
+                }
+            });
         }
     }
 

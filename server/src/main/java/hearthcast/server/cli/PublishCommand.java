@@ -269,8 +269,10 @@ public final class PublishCommand extends OperatorCommand {
         }
         LiveChannel channel = new LiveChannel(
                 destination, title, source.input(manifests, cluster), endAfterMs, standby, err()::println);
-        LiveChannel.State last = LiveLoop.run(
-                channel, () -> control.listing().titleNamed(title), err(), () -> printPaths(title, channel.entries()));
+        LiveChannel.State last = LiveLoop.run(channel, () -> control.listing().titleNamed(title), err(), () -> {
+            printPaths(title, channel.entries());
+            confirmMeanwhile(control);
+        });
         err().println(
                         last == LiveChannel.State.ENDED
                                 ? "The stream has ended."

@@ -105,6 +105,11 @@ public final class StatusCommand extends OperatorCommand {
                         ? ", but " + Mbps.format(held) + " until every origin and scheduler confirms"
                         : ""));
         settings.shareNotes().forEach(note -> say("             " + note));
+        settings.gaps().stream()
+                .flatMap(gap -> gap.lowestCap().stream())
+                .filter(lowest -> lowest < settings.cap().bytesPerS())
+                .forEach(lowest -> say("             a server that missed `control resume` knew a cap of "
+                        + Mbps.format(lowest) + " Mbps; choose with `set --cap-mbps`"));
         say("Peer upload  " + (settings.peerUpload() ? "on" : "off"));
         say("Pilot        " + PilotSummary.share(listing));
         say("Keys         epoch %d, %d accepted; %d boxes revoked"

@@ -88,7 +88,11 @@ sealed interface Command {
             long nextSerial,
             List<Server> unheard,
 
-            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> changed)
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> changed,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blind,
+
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Optional<Long> statedCap)
             implements OfRecall {}
 
     /** These servers follow control again, or have left the cluster. */

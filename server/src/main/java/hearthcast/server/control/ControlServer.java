@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.EnrolmentToken;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
@@ -11,6 +12,7 @@ import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -144,6 +146,13 @@ public final class ControlServer implements AutoCloseable {
                     : Lookups.unknown(now.settings().spec(), now.settings().lookups());
             return unknown.isEmpty() ? null : "the leader cannot look up " + String.join(", ", unknown);
         });
+        admin.health("enrolment", () -> {
+            Listing now = listing;
+            return now != null && now.settings().keys().enrolmentTokenHash().equals(EnrolmentToken.NONE)
+                    ? "closed, since the backup and join.json had different tokens, and either may be the one that was"
+                            + " replaced; run `hearthcast rotate-keys --enrolment-token`"
+                    : null;
+        });
         admin.metrics().gauge("directory_version", "The version of the directory in use.", () -> {
             Listing now = listing;
             return now == null ? 0 : (double) now.version();
@@ -180,6 +189,9 @@ public final class ControlServer implements AutoCloseable {
         prepare(command, view());
         if (command instanceof Command.Apply(ClusterSpec spec) && request.optional(STOPPED) != null) {
             command = new Command.ApplyMoving(spec);
+        }
+        if (command instanceof Command.Publish(Title title, var after)) {
+            command = new Command.Publish(Programmes.supplied(title, view().pages()), after);
         }
         return AdminReply.json(log.commit(request.number("request"), command));
     }

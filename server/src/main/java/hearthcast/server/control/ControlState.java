@@ -248,7 +248,7 @@ final class ControlState implements StateMachine {
                 case Command.OfSettings command ->
                     settings = Gaps.noted(
                             settings,
-                            SettingsRules.apply(settings, command, version),
+                            Gaps.settlingCap(settings, SettingsRules.apply(settings, command, version), command),
                             losses.unheard().isEmpty() ? Set.of() : Gaps.setBy(command));
             }
             losses = losses.noting(entry.command(), settings, version);
@@ -283,7 +283,8 @@ final class ControlState implements StateMachine {
             case Command.Resume at -> {
                 losses = losses.withUnheard(at.unheard());
                 int nextTitle = Math.max(image.nextTitle, at.nextTitle());
-                Gap gap = new Gap(at.version(), at.heard(), at.changed(), nextTitle, at.nextSerial());
+                Gap gap = new Gap(
+                        at.version(), at.heard(), at.changed(), nextTitle, at.nextSerial(), at.blind(), at.statedCap());
                 titles = new CatalogRules(was.pages, nextTitle);
                 enrolled = new Enrolled(at.nextSerial(), image.enrolled);
                 view = new View(

@@ -7,6 +7,7 @@ import hearthcast.common.io.Json;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -40,6 +41,14 @@ final class Gaps {
     static ServerSettings opened(ServerSettings settings, Gap gap) {
         return settings.withGaps(
                 Stream.concat(settings.gaps().stream(), Stream.of(gap)).toList());
+    }
+
+    /** Once the operator has set the cap again, what late servers knew of it is no news. */
+    static ServerSettings settlingCap(ServerSettings before, ServerSettings after, Command.OfSettings command) {
+        return command instanceof Command.SetCap
+                        || before.cap().bytesPerS() != after.cap().bytesPerS()
+                ? after.withGaps(each(after.gaps(), gap -> gap.withLowestCap(Optional.empty())))
+                : after;
     }
 
     /** Notes in each gap what a command has changed, and those other settings. */
@@ -77,7 +86,12 @@ final class Gaps {
                 ours.cap().alsoHeld(theirs.cap(), version).change(settings.cap().bytesPerS(), settings.spec(), version);
         List<Gap> gaps = each(
                 ours.gaps(),
-                gap -> crossed.contains(gap) ? gap.with(Math.max(gap.heard(), theirVersion), gap.changed()) : gap);
+                gap -> crossed.contains(gap)
+                        ? gap.with(Math.max(gap.heard(), theirVersion), gap.changed())
+                                .withLowestCap(gap.lowestCap()
+                                        .map(lowest ->
+                                                Math.min(lowest, theirs.cap().bytesPerS())))
+                        : gap);
         return settings.with(cap)
                 .with(settings.keys().mergedWith(ours.keys()).mergedWith(theirs.keys()))
                 .withRotations(

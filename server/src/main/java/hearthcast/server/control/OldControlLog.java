@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -183,7 +184,11 @@ public final class OldControlLog implements StateMachine {
             }
             case Command.TakeIn(long seen, ServerSettings theirs) -> {
                 long version = Math.max(Math.max(was.version(), seen) + ControlState.SKIPPED_VERSIONS, entry.atMs());
-                resume(image, entry, version, Gaps.opened(theirs, new Gap(version, seen, Set.of(), 0, 0)));
+                resume(
+                        image,
+                        entry,
+                        version,
+                        Gaps.opened(theirs, new Gap(version, seen, Set.of(), 0, 0, false, Optional.empty())));
             }
             default -> resume(image, entry, Math.max(was.version() + 1, entry.atMs()), was.settings());
         }

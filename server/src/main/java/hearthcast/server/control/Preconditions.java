@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                         after.isEmpty() || titles.mayFollow(title, after.get()),
                         "'" + title.name() + "'" + Predecessor.CHANGED);
             }
+            case Command.Begin begin ->
+                require(
+                        !begin.nonce().isNone() || settings.gaps().stream().noneMatch(Gap::blind),
+                        "upgrade this publisher: control was restored without the servers' directories, so homes could take"
+                                + " an earlier title's video for what it signs");
             case Command.Apply(ClusterSpec spec) -> {
                 checkShape(spec);
                 checkMovesNoOrigin(spec);

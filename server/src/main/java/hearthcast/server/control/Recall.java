@@ -5,6 +5,7 @@ import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.EnrolmentToken;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
@@ -23,9 +24,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -45,15 +48,18 @@ final class Recall implements AutoCloseable {
     private static final int TITLES_PER_COMMAND = 100;
 
     private final ClusterSpec configured;
+    private final String token;
     private final ControlLog log;
     private final AdminClient client;
     private final DirectoryFetcher fetcher;
     private volatile @Nullable Long statedCap;
     private volatile @Nullable String silence;
+    private @Nullable Listing fetched;
     private long askedUnheardAtNs = System.nanoTime();
 
     Recall(ClusterDir cluster, ControlLog log) {
         this.configured = cluster.spec();
+        this.token = cluster.join().enrolmentToken();
         this.log = log;
         client = AdminClient.server(cluster);
         fetcher = new DirectoryFetcher(client, cluster.trust());
@@ -78,15 +84,17 @@ final class Recall implements AutoCloseable {
     void afterLoss(ControlState.Image left) throws IOException, InterruptedException {
         ControlState.View ours = left.view();
         ServerSurvey<ServerStatus> survey = survey(ours);
-        List<Server> unheard = new ArrayList<>(servers(ours));
-        int asked = count(unheard);
-        unheard.removeIf(server ->
-                Stream.ofNullable(survey.answers().get(server)).anyMatch(status -> status.has(Rollout.VERSION)));
-        int answered = count(servers(ours).stream()
-                .filter(server -> !unheard.contains(server))
-                .toList());
+        Listing newest = newestAmong(survey);
+        List<Server> awaited = newest == null || newest.version() <= ours.version()
+                ? servers(ours.settings())
+                : servers(ours.settings()).stream()
+                        .filter(server -> servers(newest.settings()).stream().anyMatch(server::isSameAs))
+                        .toList();
+        List<Server> answering = those(awaited, survey, status -> status.has(Rollout.VERSION));
+        List<Server> unheard = new ArrayList<>(awaited);
+        unheard.removeAll(answering);
         Long cap = statedCap;
-        if (answered < asked && cap == null) {
+        if (count(answering) < count(awaited) && cap == null) {
             silence = unheard.stream().map(Server::name).distinct().collect(Collectors.joining(", "))
                     + " may know of a lower cap or a revocation, and gave no answer. Start them, empty if need be, or go on"
                     + " without them by stating the cap: `hearthcast control resume --cap-mbps MBPS`";
@@ -94,7 +102,6 @@ final class Recall implements AutoCloseable {
         }
         long heard = ours.version();
         ServerSettings settings = ours.settings();
-        Listing newest = fetcher.newestAmong(survey);
         if (newest != null && newest.version() > heard) {
             takeInCatalog(newest, ours, Gaps.NEVER);
             heard = newest.version();
@@ -106,12 +113,19 @@ final class Recall implements AutoCloseable {
             }
         }
         settings.spec().servers().stream()
-                .filter(server ->
-                        server.role() != Role.CONTROL && !servers(ours).contains(server))
+                .filter(server -> server.role() != Role.CONTROL
+                        && !servers(ours.settings()).contains(server))
                 .forEach(unheard::add);
         ControlState.Image now = log.read(log.state()::restored);
         if (now != null) {
-            boolean isBlind = newest == null || newest.version() < ours.version() || 2 * answered <= asked;
+            // An emptied server knows nothing, or only what it has copied from another.
+            List<Server> witnesses = those(
+                    awaited,
+                    survey,
+                    status -> status.sum(Rollout.VERSION) >= (double) ours.version()
+                            && status.sum(DirectorySync.SECOND_HAND) == 0);
+            boolean isBlind = newest == null || 2 * count(witnesses) <= count(awaited);
+            settings = withLaterToken(settings, heard, !isBlind);
             Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), isBlind, new SecureRandom());
             long version = skips.version(heard);
             log.commit(
@@ -123,9 +137,35 @@ final class Recall implements AutoCloseable {
                             skips.nextTitle(),
                             skips.nextSerial(settings),
                             unheard,
-                            cap == null ? Set.of() : Gaps.setBy(new Command.SetCap(cap))));
+                            cap == null ? Set.of() : Gaps.setBy(new Command.SetCap(cap)),
+                            isBlind,
+                            Optional.ofNullable(cap)));
         }
         silence = null;
+        fetched = null;
+    }
+
+    /** Fetches each version once, however long a silent server is waited for. */
+    private @Nullable Listing newestAmong(ServerSurvey<ServerStatus> survey) {
+        double known = fetched == null ? 0 : (double) fetched.version();
+        if (survey.answers().values().stream().anyMatch(status -> status.sum(Rollout.VERSION) > known)) {
+            fetched = fetcher.newestAmong(survey);
+        }
+        return fetched;
+    }
+
+    /** {@code join.json} may be all that is left of a change of the enrolment token. */
+    private ServerSettings withLaterToken(ServerSettings settings, long version, boolean isVouchedFor) {
+        String hash = EnrolmentToken.laterHash(token, settings.keys().enrolmentTokenHash(), version, isVouchedFor);
+        return SettingsRules.apply(settings, new Command.SetEnrolmentToken(hash), version);
+    }
+
+    private static List<Server> those(
+            List<Server> servers, ServerSurvey<ServerStatus> survey, Predicate<ServerStatus> says) {
+        return servers.stream()
+                .filter(server ->
+                        Stream.ofNullable(survey.answers().get(server)).anyMatch(says))
+                .toList();
     }
 
     /** Now and then, strikes off the servers that have come back, and asks the rest, which may not know where control is. */
@@ -185,11 +225,12 @@ final class Recall implements AutoCloseable {
             if (now != null
                     && (theirs.version() > now.version() || now.settings().hasNotHeard(theirs))) {
                 takeInCatalog(theirs, now, Gaps.partedIn(now.settings(), theirs.settings()));
+                ServerSettings told = withLaterToken(theirs.settings(), theirs.version(), true);
                 log.commit(
                         ControlEntry.REPEATABLE,
                         log.state().losses().unheard().isEmpty()
-                                ? new Command.TakeIn(theirs.version(), theirs.settings())
-                                : new Command.TakeInAwaited(theirs.version(), theirs.settings()));
+                                ? new Command.TakeIn(theirs.version(), told)
+                                : new Command.TakeInAwaited(theirs.version(), told));
                 return;
             }
         }
@@ -277,12 +318,12 @@ final class Recall implements AutoCloseable {
     }
 
     private ServerSurvey<ServerStatus> survey(ControlState.View view) {
-        return ServerSurvey.of(client, servers(view), TIMEOUT);
+        return ServerSurvey.of(client, servers(view.settings()), TIMEOUT);
     }
 
-    /** Servers may have been added or moved since the view was made, so this host's own file counts too. */
-    private List<Server> servers(ControlState.View view) {
-        return Stream.of(configured, view.settings().spec())
+    /** Servers may have been added or moved since these were made, so this host's own file counts too. */
+    private List<Server> servers(ServerSettings settings) {
+        return Stream.of(configured, settings.spec())
                 .flatMap(spec -> spec.servers().stream())
                 .filter(server -> server.role() != Role.CONTROL)
                 .distinct()

@@ -157,6 +157,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public List<Title> editionsOf(String name) throws IOException {
+        return control.listing().catalog().editionsOf(name);
+    }
+
+    @Override
     public boolean isTakeover(int title) throws IOException {
         Publication publication = control.listing().pageOf(title).publications().get(title);
         return publication != null && publication.fingerprint().startsWith(Publication.TAKEOVER);

@@ -55,6 +55,9 @@ public interface Destination {
     /** Whether this published edition was begun so. */
     boolean isTakeover(int title) throws IOException;
 
+    /** The name's present edition, and the replaced ones that players may finish. None is from before an {@code unpublish}. */
+    List<Title> editionsOf(String name) throws IOException;
+
     /** Shuts out a live edition's other publishers. Null if that is not certain, or not all the keys that they used are known. */
     @Nullable
     Claim claim(int title) throws IOException;

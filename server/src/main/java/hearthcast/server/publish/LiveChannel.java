@@ -71,8 +71,9 @@ public final class LiveChannel {
     /**
      * @param asked the edition that this publisher was on when it asked
      * @param isTakeover whether another one is current, and a standby began it
+     * @param isForeign whether the current one is of another channel that has taken the name
      */
-    private record Listed(@Nullable Title asked, @Nullable Title current, boolean isTakeover) {}
+    private record Listed(@Nullable Title asked, @Nullable Title current, boolean isTakeover, boolean isForeign) {}
 
     /** An edition to take over in, and when control was asked for it. */
     private record Spare(int id, Predecessor after, long askedMs) {}
@@ -188,7 +189,10 @@ public final class LiveChannel {
             Listed news = look(catalogue);
             refusal = null;
             Title current = news.current;
-            if (current != null && current.live() && (news.isTakeover || current.id() == idOf(news.asked))) {
+            if (current != null
+                    && current.live()
+                    && !news.isForeign
+                    && (news.isTakeover || current.id() == idOf(news.asked))) {
                 rivals.join(current.id());
             }
         } catch (BadInput e) {
@@ -201,9 +205,20 @@ public final class LiveChannel {
         Title mine = title;
         Title current = catalogue.current();
         boolean isOther = mine != null && current != null && current.id() != mine.id();
-        Listed news = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)));
+        boolean isForeign = mine != null && current != null && isOther && !isSameChannel(mine, current);
+        Listed news = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)), isForeign);
         listed = news;
         return news;
+    }
+
+    /** Whether the name has been live all the way from the one edition to the other. This publisher may not have seen each step. */
+    private boolean isSameChannel(Title mine, Title current) throws IOException {
+        if (mine.programme() != 0 && mine.programme() == current.programme()) {
+            return true;
+        }
+        List<Title> editions = destination.editionsOf(name);
+        return editions.stream().anyMatch(mine::isSameEdition)
+                && editions.stream().allMatch(edition -> edition.id() <= mine.id() || edition.live());
     }
 
     /**
@@ -305,6 +320,8 @@ public final class LiveChannel {
         Title current = news.current;
         if (current != null && current.id() == idOf(mine)) {
             title = current;
+        } else if (news.isForeign) {
+            state = State.WITHDRAWN;
         } else if (news.isTakeover) {
             giveWay(current, nowMs);
         } else if (!(standby && standsByFor(current, nowMs)) && mine != null) {

@@ -16,9 +16,11 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.directory.Publication;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Resources;
+import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
@@ -32,6 +34,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -559,6 +562,20 @@ class ControlServerTest {
         try (HomeDirectory home = HomeDirectory.start(dir.join(), 0, temp.resolve("home"))) {
             assertThat(IntStream.rangeClosed(0, 3).filter(home::acceptsEpoch)).containsExactly(1, 2, 3);
         }
+    }
+
+    @Test
+    void aPublisherThatNamesNoProgrammeBeginsAnotherUnlessItTakesOver() throws Exception {
+        List<Long> programmes = new ArrayList<>();
+        for (String fingerprint : List.of("", Publication.TAKEOVER + "1", "")) {
+            Title edition = new Title(
+                    control.begin("tv", fingerprint, false), "tv", title(0, "").tracks(), true, 0, 0);
+            control.commit(edition);
+            control.commit(edition.withAudience(0, 5));
+            programmes.add(control.listing().titleNamed("tv").programme());
+        }
+
+        assertThat(programmes.get(1)).isEqualTo(programmes.get(0)).isNotEqualTo(programmes.get(2));
     }
 
     private List<Path> enrolledBefore(Command retirement, String... names) throws Exception {

@@ -114,7 +114,15 @@ class ControlStateTest {
 
         for (Command command : List.of(
                 new Command.Resume(
-                        before.version(), before.settings(), 1L << 50, 70, 1L << 33, three.origins(), Set.of()),
+                        before.version(),
+                        before.settings(),
+                        1L << 50,
+                        70,
+                        1L << 33,
+                        three.origins(),
+                        Set.of(),
+                        false,
+                        Optional.empty()),
                 new Command.Drain("scheduler-west-2", true),
                 new Command.Apply(two),
                 new Command.RetireKeepingReceipts(),
@@ -546,7 +554,16 @@ class ControlStateTest {
                                 new Command.UseEpoch(1, 0, Optional.of(seen))),
                         List.of(
                                 new Command.SetBack(1),
-                                new Command.Resume(0, settings(), 9, 70, 1L << 33, spec.origins(), Set.of()),
+                                new Command.Resume(
+                                        0,
+                                        settings(),
+                                        9,
+                                        70,
+                                        1L << 33,
+                                        spec.origins(),
+                                        Set.of(),
+                                        false,
+                                        Optional.empty()),
                                 new Command.PrepareEpoch(seen)))
                 .map(story -> dynamicTest(story.getLast().getClass().getSimpleName(), () -> {
                     ControlState own = new ControlState(() -> {});
@@ -587,7 +604,16 @@ class ControlStateTest {
             apply(
                     each,
                     0,
-                    new Command.Resume(before.version(), before.settings(), 9, 70, 1L << 33, List.of(), Set.of()));
+                    new Command.Resume(
+                            before.version(),
+                            before.settings(),
+                            9,
+                            70,
+                            1L << 33,
+                            List.of(),
+                            Set.of(),
+                            false,
+                            Optional.empty()));
             apply(each, 0, new Command.SetBack(1));
             assertThat(apply(each, 101, new Command.Allocate(1)).value()).isEqualTo(70);
         }

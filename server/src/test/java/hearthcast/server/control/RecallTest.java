@@ -11,6 +11,7 @@ import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.EnrolmentToken;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -22,6 +23,7 @@ import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
+import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
@@ -30,11 +32,14 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Key;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.cli.StatusCommand;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.TestCaches;
 import hearthcast.server.publish.ClusterDestination;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +60,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** A control that has been set back, among servers that have not. */
 @Timeout(180)
@@ -122,7 +128,7 @@ class RecallTest {
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
 
-        assertThat(control.begin("first", "", false)).isGreaterThan(CatalogRules.MAX_PUBLISHED);
+        assertThat(control.begin("first", "", false, new Nonce(1, 2))).isGreaterThan(CatalogRules.MAX_PUBLISHED);
     }
 
     @Test
@@ -207,6 +213,10 @@ class RecallTest {
             assertThat(server.titleNamed("film").id()).isEqualTo(2);
         }
         eventually("it has its share", () -> back.originCapBytesPerS() == originShareOf(1_000_000));
+
+        assertThat(status()).contains("knew a cap of 4 Mbps");
+        control.setCap(1_000_000);
+        assertThat(status()).contains("Cap ").doesNotContain("knew a cap");
     }
 
     @Test
@@ -713,6 +723,69 @@ class RecallTest {
         operator.apply(moved);
 
         eventually("it follows control", () -> server.spec().equals(moved));
+    }
+
+    @Test
+    void emptiedServersAreNoWitnessesAndABlindRestoreTakesNoTitleWithoutANonce() throws Exception {
+        ControlBackup.save(control, backup);
+        Server kept = cluster.dir().spec().regions().getFirst().schedulers().getFirst();
+        DirectorySync witness = running.add(cluster.follow(kept)).sync();
+        long version = control.listing().version();
+        eventually("it is level", () -> witness.listing().version() >= version);
+        restoreAmongEmptyServersBut(List.of(kept));
+
+        assertThat(control.allocateTitles(1)).isGreaterThan(CatalogRules.MAX_PUBLISHED);
+        assertThatThrownBy(() -> control.begin("film", "", false)).hasMessageContaining("upgrade");
+    }
+
+    @Test
+    void aTokenThatWasReplacedAfterTheBackupStaysReplacedThoughEveryDiskIsLost() throws Exception {
+        ControlBackup.save(control, backup);
+        String token = EnrolmentToken.stamped(control.listing().version(), "secret");
+        control.setEnrolmentToken(token);
+        cluster.dir()
+                .join()
+                .with(cluster.dir().spec(), token)
+                .write(cluster.dir().joinFile());
+        restoreAmongEmptyServersBut(List.of());
+
+        assertThat(control.listing().settings().keys().enrolmentTokenHash()).isEqualTo(Sha256.ofToken(token));
+    }
+
+    @Test
+    void aServerThatWasRemovedAfterTheBackupIsNotAwaited() throws Exception {
+        ControlBackup.save(control, backup);
+        String toml = ClusterFile.write(cluster.dir().spec());
+        String fewer = toml.substring(0, toml.lastIndexOf("[[region.scheduler]]"));
+        ClusterSpec spec = ClusterFile.parse("cluster.toml", fewer);
+        control.apply(spec);
+        Files.writeString(cluster.dir().specFile(), fewer);
+        for (Server server : spec.servers()) {
+            if (server.role() != Role.CONTROL) {
+                running.add(cluster.follow(server));
+            }
+        }
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().settings().spec()).isEqualTo(spec);
+    }
+
+    private void restoreAmongEmptyServersBut(List<Server> kept) throws IOException {
+        cluster.stopControl();
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() != Role.CONTROL && !kept.contains(server)) {
+                beginEmpty(server);
+            }
+        }
+        cluster.restoreControl(backup);
+    }
+
+    private String status() {
+        StringWriter out = new StringWriter();
+        new CommandLine(new StatusCommand())
+                .setOut(new PrintWriter(out))
+                .execute("--cluster", cluster.dir().path().toString());
+        return out.toString();
     }
 
     private DirectorySync beginEmpty(Server server) throws IOException {

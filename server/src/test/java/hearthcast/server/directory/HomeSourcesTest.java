@@ -79,8 +79,8 @@ class HomeSourcesTest {
         offer(running.add(scheduler(spec, 0)), signed(spec, 1, "old"), 60_000);
         HomeDirectory home = running.add(home(cluster.join()));
 
-        assertThat(home.titleNamed("old")).isNotNull();
-        assertThat(home.lookUpTitle("never")).isNull();
+        assertThat(home.lookUpTitle("old")).isNotNull();
+        assertThatThrownBy(() -> home.lookUpTitle("never")).isInstanceOf(TimeoutException.class);
     }
 
     @Test
@@ -94,8 +94,11 @@ class HomeSourcesTest {
 
         HomeDirectory home = running.add(home(cluster.join()));
 
-        assertThat(home.lookUpTitle("never")).isNull();
-        assertThat(home.lookUpTitle("nor this")).isNull();
+        for (String name : List.of("never", "nor this")) {
+            long askedNs = System.nanoTime();
+            assertThatThrownBy(() -> home.lookUpTitle(name)).isInstanceOf(TimeoutException.class);
+            assertThat(Duration.ofNanos(System.nanoTime() - askedNs)).isLessThan(HomeDirectory.FIND_TIMEOUT);
+        }
     }
 
     @Test
