@@ -22,7 +22,12 @@ import picocli.CommandLine.Parameters;
         name = "control",
         description =
                 "Runs one of the three replicas that keep the catalogue, settings and keys; or, with a command, backs them up.",
-        subcommands = {ControlCommand.TakeBackup.class, RestoreCommand.OfControl.class, ControlCommand.Resume.class})
+        subcommands = {
+            ControlCommand.TakeBackup.class,
+            RestoreCommand.OfControl.class,
+            ControlCommand.Resume.class,
+            WaiveCommand.class
+        })
 public final class ControlCommand extends ReplicaCommand {
     ControlCommand() {
         super(Role.CONTROL);

@@ -55,6 +55,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** The same for an origin's {@link CapSplit#pledge pledge}. */
     public static final String PLEDGE_SHARE = "/shares/pledge";
 
+    /** The operator's word that a version is the newest, in place of control's. The answer is whether the server has it. */
+    public static final String WAIVE = "/directory/waive";
+
     /** A gauge: the directory lists the server with other addresses or shards than it has, or not at all. */
     public static final String NEEDS_RESTART = "directory_needs_restart";
 
@@ -70,6 +73,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
     private static final String UNHEARD =
             "control was restored, and has yet to take in the changes that this server knows";
+    private static final String MAY_BE_OLD =
+            "its copy may be old: start control, or go on without it with `hearthcast control waive`";
     private static final Duration RETRY_AFTER = Duration.ofMillis(250);
     private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(2);
     private static final Duration PLEDGE_EVERY = Duration.ofMillis(750);
@@ -85,10 +90,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private volatile boolean heardControl;
     private final AtomicInteger fewestGroupsAtControl = new AtomicInteger(Integer.MAX_VALUE);
     private final Set<Server> silentPeers = ConcurrentHashMap.newKeySet();
-    private final Set<Server> heardPeers = ConcurrentHashMap.newKeySet();
+    private volatile boolean heardPeer;
 
-    /** Whether anything since its start rules out that the disk was old. */
-    private volatile boolean isLevel;
+    /** Whether control or the operator has said since its start that its directory is not old. */
+    private volatile boolean mayVouch;
 
     /** Whether control, or most witnesses, have ruled out since its start that its share of the cap was lowered. */
     private volatile boolean isShareSure;
@@ -167,11 +172,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     }
 
     /**
-     * Waits for the word of control, of a server that has heard control, or of most servers. Until then the disk may be
-     * from before a revocation or a retirement of keys.
+     * Waits for the word of control or of the operator, or for a running server that has had it. Until then the disk may be
+     * from before a revocation or a retirement of keys, and so may those of any number of other servers.
      */
     public void awaitChecked() throws InterruptedIOException {
-        awaitFirst(checked, "control, or most other servers, to say that this server's directory is not old");
+        awaitFirst(checked, "control, or `hearthcast control waive`, to say that this server's directory is not old");
     }
 
     @Override
@@ -307,13 +312,14 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         if (unheardBelow > 0) {
             return UNHEARD;
         }
+        Listing now = current();
         if (ready.getCount() > 0) {
-            return "waiting for one that lists this server";
+            return now == null || listedAs(now).isEmpty() ? "waiting for one that lists this server" : MAY_BE_OLD;
         }
         if (listedAs(listing()).isEmpty()) {
             return "it no longer lists this server's address, so this server needs a restart with the new cluster.toml";
         }
-        return isLevel ? null : "its copy may be old: neither control nor a server that has heard it is in reach";
+        return checked.getCount() == 0 ? null : MAY_BE_OLD;
     }
 
     private void serve(AdminServer admin) {
@@ -336,7 +342,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
         supply.serveServers(admin);
-        Witnesses.serve(admin, () -> heardControl ? listing().version() : Witnesses.UNSURE);
+        Witnesses.serve(admin, () -> mayVouch ? listing().version() : Witnesses.UNSURE);
+        admin.route("POST", WAIVE, Access.ADMIN, request -> AdminReply.json(waive(request.json(Long.class))));
         admin.route("GET", LeaseCalls.ROUTE, Access.SERVER, 0, request -> AdminReply.json(grantLease(request)));
         if (homes != null) {
             Played played = new Played();
@@ -379,11 +386,18 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         } else {
             fewestGroupsAtControl.accumulateAndGet(spec().ledgerGroups(), Math::min);
             heardControl = true;
-            markShareSure();
-            markLevel();
             answeringControls.add(index);
-            markReadyIfListed();
+            markCurrent();
         }
+    }
+
+    private boolean waive(long version) {
+        Listing now = current();
+        boolean hasIt = now != null && now.version() >= version;
+        if (hasIt) {
+            markCurrent();
+        }
+        return hasIt;
     }
 
     private void askPeers() throws InterruptedException {
@@ -402,11 +416,6 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         threads.invokeAll(Stream.concat(peers.stream().limit(PEERS_ASKED), controls)
                 .map(peer -> Executors.callable(() -> ask(peer)))
                 .toList());
-        if (heardPeers.containsAll(peers)) {
-            markLevel();
-        } else if (2 * (peers.stream().filter(heardPeers::contains).count() + 1) > peers.size() + 1) {
-            checked.countDown();
-        }
         if (isStarting && current() != null && me.role() != Role.ORIGIN) {
             markReadyIfListed();
         }
@@ -421,19 +430,19 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     /** Of those that it has asked while control was silent, by the last try at each. */
     private boolean hearsAllSchedulers() {
-        return !heardPeers.isEmpty() && silentPeers.stream().noneMatch(peer -> peer.role() == Role.SCHEDULER);
+        return heardPeer && silentPeers.stream().noneMatch(peer -> peer.role() == Role.SCHEDULER);
     }
 
     /** The peer's word comes first, so that it covers what is then taken. */
     private void ask(Server peer) {
-        boolean vouches = !isLevel && peer.role() != Role.CONTROL && witnesses.hasHeardControl(peer);
+        boolean vouches = checked.getCount() > 0 && peer.role() != Role.CONTROL && witnesses.hasHeardControl(peer);
         if (pull(peer.adminUri(), 0) == null) {
             silentPeers.add(peer);
         } else {
             silentPeers.remove(peer);
-            heardPeers.add(peer);
+            heardPeer = true;
             if (vouches) {
-                markLevel();
+                checked.countDown();
                 if (me.role() != Role.ORIGIN) {
                     markReadyIfListed();
                 }
@@ -443,7 +452,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     private ShareLease.Leave grantLease(AdminRequest request) throws IOException {
         OriginShare share = leased;
-        if (me.role() == Role.ORIGIN ? share == null : !heardControl) {
+        if (me.role() == Role.ORIGIN ? share == null : !mayVouch) {
             throw new IOException("this server's directory may be old");
         }
         CapTable<Server> table = listing().settings().capTable();
@@ -517,9 +526,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         }
     }
 
-    private void markLevel() {
-        isLevel = true;
+    private void markCurrent() {
+        mayVouch = true;
+        markShareSure();
         checked.countDown();
+        markReadyIfListed();
     }
 
     private void markReadyIfListed() {

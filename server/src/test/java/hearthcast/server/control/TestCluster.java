@@ -96,6 +96,12 @@ public final class TestCluster implements AutoCloseable {
         return new Follower(admin, sync);
     }
 
+    /** Returns at once, whether or not the server may start. */
+    public Follower begin(Server server) throws IOException {
+        AdminServer admin = AdminServer.start(dir, server);
+        return new Follower(admin, DirectorySync.begin(dir, server, dir.dataDir(server), admin));
+    }
+
     /** Every server but control. */
     public List<Follower> followAll(Resources running) throws IOException {
         List<Follower> all = new ArrayList<>();

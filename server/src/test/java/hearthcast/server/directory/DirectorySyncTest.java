@@ -9,6 +9,7 @@ import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.process.Resources;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -70,24 +72,39 @@ class DirectorySyncTest {
     }
 
     @Test
-    void aSchedulerWhoseDiskMayBeOldGivesNoGrantsUntilMostServersHaveAnswered() throws Exception {
-        cluster.follow(scheduler).close();
+    void aSchedulerWhoseDiskMayBeOldGivesNoGrantsUntilItHearsControl() throws Exception {
         try (Resources before = new Resources()) {
-            for (Server ledger : dir.spec().ledgers()) {
-                before.add(cluster.follow(ledger));
-            }
+            cluster.followAll(before);
         }
         cluster.stopControl();
 
         FutureTask<SchedulerProcess> starting = new FutureTask<>(
                 () -> running.add(SchedulerProcess.start(dir, scheduler, dir.dataDir(scheduler), Wiring.DIRECT)));
+        for (Server other : dir.spec().servers()) {
+            if (other.role() != Role.CONTROL && !other.equals(scheduler)) {
+                running.add(cluster.begin(other));
+            }
+        }
         Thread.startVirtualThread(starting);
-        running.add(cluster.follow(dir.spec().ledgers().get(0)));
-        running.add(cluster.follow(dir.spec().ledgers().get(1)));
         assertThatThrownBy(() -> starting.get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
-        running.add(cluster.follow(dir.spec().ledgers().get(2)));
+        cluster.startControl();
         assertThat(starting.get(60, TimeUnit.SECONDS)).isNotNull();
+    }
+
+    @Test
+    @Timeout(180)
+    void aServerThatHasHeardControlCorrectsAnOldDiskAndVouchesForIt() throws Exception {
+        long box = Enrolment.credentials(dir.join(), null, temp.resolve("box")).id();
+        TestCaches.plant(cluster.control().listing(), dir, dir.dataDir(scheduler), true);
+        running.add(cluster.follow(dir.spec().ledgers().getFirst()));
+        cluster.control().awaitRollout(cluster.control().revoke(box), Duration.ofSeconds(60));
+        cluster.stopControl();
+
+        DirectorySync sync = running.add(cluster.follow(scheduler)).sync();
+        sync.awaitChecked();
+
+        assertThat(sync.get().isRevoked(box)).as("revoked when its shards open").isTrue();
     }
 
     @Test
