@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * @param shares the origins', by index
  * @param directory each scheduler's by its address, and one for all of control. Empty in what 0.4.0 stored, until {@link #withDirectory}.
  * @param tenures the origins', by index, other than {@link Tenure#FIXED}
+ * @param seats by index, the one place from which each origin's share may be used, once an origin has claimed it
  * @param termsVersion see {@link CapTable}
  */
 public record CapSplit(
@@ -45,8 +46,11 @@ public record CapSplit(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<Integer, Tenure> tenures,
 
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, String> seats,
+
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long termsVersion) {
-    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), 0);
+    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), 0);
 
     /** Under any cap, even 0, a scheduler may send about two heads a second. Otherwise no revocation would reach a home. */
     public static final long LEAST_OF_SCHEDULER = 4_000;
@@ -114,6 +118,7 @@ public record CapSplit(
         tenures = new TreeMap<>(tenures);
         tenures.values().removeIf(Tenure.FIXED::equals);
         tenures = Collections.unmodifiableMap(tenures);
+        seats = Map.copyOf(seats);
     }
 
     public Tenure tenure(int origin) {
@@ -178,7 +183,29 @@ public record CapSplit(
         List<Share> next = new ArrayList<>(shares);
         long held = shares.get(origin).held;
         next.set(origin, new Share(0, held, version, held > 0));
-        return with(next, directory).with(origin, Tenure::handedOver).onNewTerms(version);
+        return with(next, directory)
+                .with(origin, Tenure::handedOver)
+                .withSeat(origin, "")
+                .onNewTerms(version);
+    }
+
+    /** Whether an origin in this seat may use the share. */
+    public boolean admits(int origin, String seat) {
+        return seats.getOrDefault(origin, seat).equals(seat);
+    }
+
+    /** Gives the share to this seat, unless another may still be sending it. */
+    public CapSplit claim(int origin, String seat, long version) {
+        if (admits(origin, seat)) {
+            return withSeat(origin, seat);
+        }
+        // The other may still run, and grant leases in this index's name.
+        return shares.get(origin).held == 0 ? handOver(origin, seat, version).withOtherGrantors(version) : this;
+    }
+
+    /** A {@link #move} to another seat under the same name. */
+    public CapSplit handOver(int origin, String seat, long version) {
+        return move(origin, version).withSeat(origin, seat).lowered(version).raised();
     }
 
     /** Notes the address from which an origin can still confirm, once a {@link #change} has retired it. */
@@ -245,7 +272,7 @@ public record CapSplit(
                 .alsoHeld(other.directory.getOrDefault(key, Share.none(version)), version));
         Map<Integer, Tenure> either = new HashMap<>(tenures);
         other.tenures.forEach((origin, tenure) -> either.merge(origin, tenure, Tenure::or));
-        return new CapSplit(bytesPerS, origins, suppliers, either, version).withOtherGrantors(version);
+        return new CapSplit(bytesPerS, origins, suppliers, either, seats, version).withOtherGrantors(version);
     }
 
     /** The origin has stored this version of the directory and keeps to its share in it. */
@@ -317,26 +344,32 @@ public record CapSplit(
 
     private CapSplit onNewTerms(long version) {
         LeaseTerms terms = terms();
-        return new CapSplit(bytesPerS, shares, directory, tenures, version)
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, version)
                 .withEach(tenure -> tenure.terms().equals(LeaseTerms.NONE)
                         ? tenure
                         : tenure.pledged(tenure.terms().or(terms), tenure.pledgedInVersion()));
     }
 
     private CapSplit with(List<Share> origins, Map<String, Share> suppliers) {
-        return new CapSplit(bytesPerS, origins, suppliers, tenures, termsVersion);
+        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, termsVersion);
     }
 
     private CapSplit with(int origin, UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.put(origin, change.apply(tenure(origin)));
-        return new CapSplit(bytesPerS, shares, directory, next, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, termsVersion);
+    }
+
+    private CapSplit withSeat(int origin, String seat) {
+        Map<Integer, String> next = new HashMap<>(seats);
+        next.compute(origin, (_, _) -> seat.isEmpty() ? null : seat);
+        return new CapSplit(bytesPerS, shares, directory, tenures, next, termsVersion);
     }
 
     private CapSplit withEach(UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.replaceAll((_, tenure) -> change.apply(tenure));
-        return new CapSplit(bytesPerS, shares, directory, next, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, termsVersion);
     }
 
     private static List<Integer> origins(ClusterSpec spec) {
@@ -358,11 +391,12 @@ public record CapSplit(
                 Collections.nCopies(Math.max(0, Collections.max(origins) + 1 - shares.size()), Share.none(version)));
         Map<String, Share> ofSuppliers = new HashMap<>();
         suppliers.forEach(key -> ofSuppliers.put(key, directory.getOrDefault(key, Share.none(version))));
-        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, termsVersion);
+        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, termsVersion);
         for (int origin = 0; origin < ofOrigins.size(); origin++) {
             if (origins.contains(origin) && tenure(origin).retired()) {
                 // The retired process may still run, and grant leases in this index's name.
                 next = next.with(origin, Tenure::handedOver).withOtherGrantors(version);
+                next = ofOrigins.get(origin).held == 0 ? next.withSeat(origin, "") : next;
             } else if (!origins.contains(origin) && !tenure(origin).retired()) {
                 next = next.with(origin, tenure -> tenure.with(Presence.RETIRED));
             }

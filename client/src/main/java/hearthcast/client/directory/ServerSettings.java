@@ -65,6 +65,15 @@ public record ServerSettings(
         return cap.table(origins, spec.controls(), spec.witnesses());
     }
 
+    /** The index of the origin that is listed at this host and port, or -1. */
+    public int originAt(String address) {
+        return spec.origins().stream()
+                .filter(listed -> listed.hostAndPort().equals(address))
+                .mapToInt(Server::index)
+                .findFirst()
+                .orElse(-1);
+    }
+
     /** The names of the servers, retired ones too, that may still be using a share that has been cut. */
     public List<String> unconfirmed() {
         return unconfirmed(_ -> true).toList();

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param bornNs when the folder was made, or 0 if the file system does not say
  * @param lockChangedNs when its lock file, which is never written, was made or given another owner or mode
  */
-record FolderMarks(long inode, long bornNs, long lockChangedNs) {
+public record FolderMarks(long inode, long bornNs, long lockChangedNs) {
     /** FAT keeps local time, so a remount may shift every time by so many quarters of an hour. */
     private static final long TIME_ZONE_NS = TimeUnit.MINUTES.toNanos(15);
 
@@ -25,7 +25,7 @@ record FolderMarks(long inode, long bornNs, long lockChangedNs) {
     private static final long COARSEST_FAT_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** Call while holding the folder's lock. */
-    static FolderMarks of(Path folder) throws IOException {
+    public static FolderMarks of(Path folder) throws IOException {
         Map<String, Object> own = Files.readAttributes(folder, "unix:ino,creationTime,lastModifiedTime");
         // Java gives the last change where there is no time of birth.
         long bornNs = ns(own, "creationTime") == ns(own, "lastModifiedTime") ? 0 : ns(own, "creationTime");
@@ -34,7 +34,7 @@ record FolderMarks(long inode, long bornNs, long lockChangedNs) {
     }
 
     /** Without times of birth, a copy changes both other marks. A remount may change the one, and chown the other. */
-    boolean areOfSameFolder(FolderMarks later) {
+    public boolean areOfSameFolder(FolderMarks later) {
         return bornNs != 0 && later.bornNs != 0
                 ? isSameTime(bornNs, later.bornNs)
                 : inode == later.inode || isSameTime(lockChangedNs, later.lockChangedNs);

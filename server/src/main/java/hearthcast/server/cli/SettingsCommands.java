@@ -96,7 +96,7 @@ public final class SettingsCommands {
         @Option(
                 names = "--stopped",
                 description =
-                        "Your word that all retired origins have stopped, and those that this moves at their old addresses.")
+                        "Your word that all retired origins have stopped, and all that have moved, on their old hosts.")
         boolean stopped;
 
         private int earlierLedgers = Integer.MAX_VALUE;
@@ -150,7 +150,22 @@ public final class SettingsCommands {
         /** Moving or adding an origin is done once it has a share, and retiring one once its share is free. One that has yet to be started is named as silent. */
         private int finish(ClusterDir cluster, ControlClient control, String change)
                 throws IOException, InterruptedException {
-            int status = settle(control, change);
+            Map<Server, String> unseated = control.unseatedOrigins();
+            if (!unseated.isEmpty() && !stopped) {
+                warn("another host has taken the place of " + names(List.copyOf(unseated.keySet()))
+                        + ", and the old one may go on sending its share of the cap; make sure that it has stopped,"
+                        + " and run `apply --stopped`");
+                return INCOMPLETE;
+            }
+            for (Map.Entry<Server, String> origin : unseated.entrySet()) {
+                control.handShareOver(origin.getKey(), origin.getValue());
+            }
+            int status = settle(
+                    control,
+                    unseated.isEmpty()
+                            ? change
+                            : "The share of the cap has moved to the new host of "
+                                    + names(List.copyOf(unseated.keySet())) + ".");
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
             try (AdminClient client = AdminClient.operator(cluster)) {
                 while (status == DONE) {

@@ -183,6 +183,12 @@ sealed interface Command {
 
     record PledgeShare(int origin, long version) implements OfSettings {}
 
+    /** The origin that is listed at this address asks that its share be its seat's alone. */
+    record ClaimShare(String address, String seat) implements OfSettings {}
+
+    /** The same, on the operator's word that the origin in the former seat has stopped. */
+    record HandShareOver(String address, String seat) implements OfSettings {}
+
     /** What the leader's {@link hearthcast.core.cap.ShareWarden} has found. */
     record ReviewShares(List<Integer> absent, List<Integer> back, Map<Integer, Long> expired) implements OfSettings {
         public ReviewShares {

@@ -11,12 +11,14 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Key;
+import hearthcast.server.directory.Seat;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -202,6 +204,23 @@ public final class ControlClient implements AutoCloseable {
     /** The same, perhaps on the operator's word that the origins which it moves have stopped at their old addresses. */
     public long apply(ClusterSpec spec, boolean movedAreStopped) throws IOException {
         return noted(send(new Command.Apply(spec), movedAreStopped ? "&" + ControlServer.STOPPED : ""));
+    }
+
+    /** The origins that answer from another {@link Seat} than the one that has their share, each with its own. */
+    public Map<Server, String> unseatedOrigins() throws IOException {
+        ServerSettings settings = listing().settings();
+        Map<Server, String> seats = ServerSurvey.of(
+                        client, settings.spec().origins(), Duration.ofSeconds(3), Seat.ROUTE, String.class)
+                .answers();
+        seats.entrySet()
+                .removeIf(each -> each.getValue().isEmpty()
+                        || settings.cap().admits(each.getKey().index(), each.getValue()));
+        return seats;
+    }
+
+    /** On the operator's word that the origin has stopped in its former seat. */
+    public long handShareOver(Server origin, String seat) throws IOException {
+        return change(new Command.HandShareOver(origin.hostAndPort(), seat));
     }
 
     public long setCap(long bytesPerS) throws IOException {

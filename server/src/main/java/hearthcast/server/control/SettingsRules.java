@@ -75,6 +75,10 @@ final class SettingsRules {
                 checkHasShare(old, origin);
                 yield old.with(old.cap().pledge(origin, stored));
             }
+            case Command.ClaimShare(String address, String seat) ->
+                old.with(old.cap().claim(originAt(old, address), seat, version));
+            case Command.HandShareOver(String address, String seat) ->
+                old.with(old.cap().handOver(originAt(old, address), seat, version));
             case Command.ReviewShares found ->
                 old.with(old.cap().review(found.absent(), found.back(), found.expired(), version));
             case Command.ConfirmDirectoryShare(String scheduler, long stored) ->
@@ -133,6 +137,12 @@ final class SettingsRules {
         was.servers().stream()
                 .filter(server -> server.role().isReplicated() || server.role() == Role.ORIGIN)
                 .forEach(replica -> checkKeepsPlace(replica, spec));
+    }
+
+    private static int originAt(ServerSettings settings, String address) {
+        int origin = settings.originAt(address);
+        require(origin >= 0, "there is no origin at " + address);
+        return origin;
     }
 
     private static void checkHasShare(ServerSettings settings, int origin) {

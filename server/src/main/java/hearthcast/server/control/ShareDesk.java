@@ -54,6 +54,12 @@ final class ShareDesk implements AutoCloseable {
                 Access.SERVER,
                 0,
                 request -> commit(new Command.PledgeShare(origin(request), request.number("version"))));
+        admin.route(
+                "POST",
+                DirectorySync.CLAIM_SHARE,
+                Access.SERVER,
+                0,
+                request -> commit(new Command.ClaimShare(request.query("origin"), request.query("seat"))));
         Witnesses.serve(admin, () -> {
             ControlState.View view = inForce.get();
             return view == null ? Witnesses.UNSURE : view.version();
@@ -86,7 +92,7 @@ final class ShareDesk implements AutoCloseable {
         ControlState.View view = current != null ? current : log.state().view();
         if (view != null) {
             CapTable<Server> table = view.settings().capTable();
-            LeaseCalls.Call call = LeaseCalls.read(request, table);
+            LeaseCalls.Call call = LeaseCalls.read(request, view.settings());
             synchronized (warden) {
                 warden.onRenewal(call.origin(), call.footing(), Loop.nowUs());
             }

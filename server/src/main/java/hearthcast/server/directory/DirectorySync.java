@@ -55,6 +55,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** The same for an origin's {@link CapSplit#pledge pledge}. */
     public static final String PLEDGE_SHARE = "/shares/pledge";
 
+    /** And for its {@link CapSplit#claim claim}: {@code ?origin=ADDRESS&seat=SEAT}. */
+    public static final String CLAIM_SHARE = "/shares/claim";
+
     /** The operator's word that a version is the newest, in place of control's. The answer is whether the server has it. */
     public static final String WAIVE = "/directory/waive";
 
@@ -194,9 +197,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     }
 
     /** Starts to keep a lease on this origin's share, and pledges to send under no other. Call it once, after {@link #start}. */
-    public OriginShare leaseShare() {
+    public OriginShare leaseShare(String seat) {
         Listing now = listing();
-        OriginShare share = new OriginShare(client, threads, listedAs(now).orElse(me), now.settings());
+        OriginShare share = new OriginShare(client, threads, listedAs(now).orElse(me), seat, now.settings());
         onChange(() -> share.follow(listing().settings()));
         leased = share;
         repeat(share::renew);
@@ -216,8 +219,19 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     private long granted(Listing now) {
         return listedAs(now)
+                .filter(_ -> !isUnseated(now))
                 .map(listed -> now.settings().cap().shareOf(listed).granted())
                 .orElse(0L);
+    }
+
+    /** An origin whose share belongs to another {@link Seat} has no say in any share, since the other may still have its own. */
+    private boolean isUnseated(Listing now) {
+        return me.role() == Role.ORIGIN && !now.settings().cap().admits(me.index(), seat());
+    }
+
+    private String seat() {
+        OriginShare share = leased;
+        return share == null ? "" : share.seat();
     }
 
     private @Nullable String capProblem() {
@@ -225,6 +239,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         OriginShare share = leased;
         if (now == null || (share != null && share.bytesPerS() > 0)) {
             return null;
+        }
+        if (share != null && isUnseated(now)) {
+            return "its share of the cap belongs to another host that ran as " + me.name()
+                    + "; make sure that it has stopped there, and run `apply --stopped`";
         }
         if (listedAs(now).filter(now.settings().originsWithoutShare()::contains).isPresent()) {
             return "it has no share of the cap until " + now.settings().shareAwaits();
@@ -342,7 +360,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
         supply.serveServers(admin);
-        Witnesses.serve(admin, () -> mayVouch ? listing().version() : Witnesses.UNSURE);
+        Witnesses.serve(
+                admin, () -> mayVouch && !isUnseated(listing()) ? listing().version() : Witnesses.UNSURE);
+        admin.route("GET", Seat.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(seat()));
         admin.route("POST", WAIVE, Access.ADMIN, request -> AdminReply.json(waive(request.json(Long.class))));
         admin.route("GET", LeaseCalls.ROUTE, Access.SERVER, 0, request -> AdminReply.json(grantLease(request)));
         if (homes != null) {
@@ -452,12 +472,12 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     private ShareLease.Leave grantLease(AdminRequest request) throws IOException {
         OriginShare share = leased;
-        if (me.role() == Role.ORIGIN ? share == null : !mayVouch) {
+        if (me.role() == Role.ORIGIN ? share == null || isUnseated(listing()) : !mayVouch) {
             throw new IOException("this server's directory may be old");
         }
-        CapTable<Server> table = listing().settings().capTable();
-        LeaseCalls.Call call = LeaseCalls.read(request, table);
-        return share != null ? share.answer(call) : call.leaveUnder(table);
+        ServerSettings settings = listing().settings();
+        LeaseCalls.Call call = LeaseCalls.read(request, settings);
+        return share != null ? share.answer(call) : call.leaveUnder(settings.capTable());
     }
 
     private void pledgeShare(OriginShare share) throws InterruptedException {
@@ -465,9 +485,16 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         long version = settledVersion();
         Listing now = listing();
         CapTable<Server> table = now.settings().capTable();
-        int origin = listedAs(now).map(Server::index).orElse(-1);
-        if (table.awaitsPledge(origin) && share.mayConfirm()) {
-            tellControl(PLEDGE_SHARE + "?origin=" + origin, version, table.termsVersion());
+        Server listed = listedAs(now).orElse(null);
+        if (listed == null) {
+            return;
+        }
+        CapSplit split = now.settings().cap();
+        if (!split.claim(listed.index(), share.seat(), version).equals(split)) {
+            tellControl(CLAIM_SHARE + "?origin=" + AdminClient.encode(listed.hostAndPort()) + "&seat=" + share.seat());
+        }
+        if (table.awaitsPledge(listed.index()) && !isUnseated(now) && share.mayConfirm()) {
+            tellControl(PLEDGE_SHARE + "?origin=" + listed.index(), version, table.termsVersion());
             Thread.sleep(PLEDGE_EVERY);
         }
     }
@@ -482,7 +509,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                 me.role() == Role.ORIGIN && split.tenure(me.index()).retiredAt().equals(me.hostAndPort());
         Server listed = listedAs(now).orElse(isRetired ? me : null);
         OriginShare lease = leased;
-        if (listed == null || !split.shareOf(listed).awaitsConfirmation() || (lease != null && !lease.mayConfirm())) {
+        if (listed == null
+                || isUnseated(now)
+                || !split.shareOf(listed).awaitsConfirmation()
+                || (lease != null && !lease.mayConfirm())) {
             return;
         }
         String who = listed.role() == Role.ORIGIN
@@ -493,15 +523,18 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     /** Says that this server keeps to a version, once no old disk can take it back to before the one that is needed. */
     private void tellControl(String pathAndQuery, long version, long neededVersion) throws InterruptedException {
-        if (version < neededVersion || !witnesses.mostlyKnow(spec(), neededVersion)) {
-            return;
+        if (version >= neededVersion && witnesses.mostlyKnow(spec(), neededVersion)) {
+            tellControl(pathAndQuery + "&version=" + version);
         }
+    }
+
+    private void tellControl(String pathAndQuery) {
         for (Server control : spec().controls()) {
             try {
-                client.send(control, "POST", pathAndQuery + "&version=" + version, new byte[0]);
+                client.send(control, "POST", pathAndQuery, new byte[0]);
                 return;
             } catch (IOException | BadInput e) {
-                LOG.debug("{} did not take the confirmation: {}", control.name(), e.getMessage());
+                LOG.debug("{} did not take {}: {}", control.name(), pathAndQuery, e.getMessage());
             }
         }
     }

@@ -30,6 +30,7 @@ public final class OriginShare {
 
     private final AdminClient client;
     private final Executor threads;
+    private final String seat;
     private final ShareLease<Server> lease;
 
     /** The grantors to which a call is under way, each with the renewals that wait for the next. */
@@ -37,12 +38,14 @@ public final class OriginShare {
 
     private volatile Server me;
     private volatile Runnable listener = () -> {};
-    private boolean isListed = true;
+    private boolean isListed;
 
-    OriginShare(AdminClient client, Executor threads, Server listed, ServerSettings settings) {
+    OriginShare(AdminClient client, Executor threads, Server listed, String seat, ServerSettings settings) {
         this.client = client;
         this.threads = threads;
+        this.seat = seat;
         me = listed;
+        isListed = settings.cap().admits(listed.index(), seat);
         lease = new ShareLease<>(listed.index(), settings.capTable(), BootClock.nowUs());
     }
 
@@ -56,9 +59,13 @@ public final class OriginShare {
         listener = task;
     }
 
+    String seat() {
+        return seat;
+    }
+
     synchronized void follow(ServerSettings settings) {
         Server listed = settings.capTable().origins().get(me.index());
-        isListed = listed != null && listed.isSameAs(me);
+        isListed = listed != null && listed.isSameAs(me) && settings.cap().admits(me.index(), seat);
         if (listed != null && isListed) {
             me = listed;
         }
@@ -111,7 +118,7 @@ public final class OriginShare {
     private void ask(Server grantor, List<ShareLease.Renewal<Server>> due) {
         try {
             Duration patience = grantor.role() == Role.CONTROL ? PATIENCE_WITH_CONTROL : PATIENCE;
-            ShareLease.Leave leave = LeaseCalls.send(client.withTimeout(patience), me, grantor, due.getLast());
+            ShareLease.Leave leave = LeaseCalls.send(client.withTimeout(patience), me, seat, grantor, due.getLast());
             ShareLease.Leave amount = new ShareLease.Leave(leave.bytesPerS(), false);
             synchronized (this) {
                 due.subList(0, due.size() - 1).forEach(earlier -> lease.onLeave(earlier, grantor, amount));

@@ -20,6 +20,7 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.OriginShare;
+import hearthcast.server.directory.Seat;
 import hearthcast.server.scheduler.Hosted;
 import hearthcast.server.scheduler.Wiring;
 import hearthcast.transport.media.SegmentStore;
@@ -116,7 +117,7 @@ public final class OriginProcess implements AutoCloseable {
         loop = resources.add(new Loop("origin"));
         loop.requireSocketQueues();
         directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
-        leased = directory.leaseShare();
+        leased = directory.leaseShare(Seat.of(me, dataDir));
         Verifier verifier = directory.verifier();
         store = resources.add(
                 new OriginStore(dataDir.resolve("segments"), verifier, directory::manifestKeys, ids(directory)));

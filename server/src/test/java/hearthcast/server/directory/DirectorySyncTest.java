@@ -96,7 +96,7 @@ class DirectorySyncTest {
     @Timeout(180)
     void aServerThatHasHeardControlCorrectsAnOldDiskAndVouchesForIt() throws Exception {
         long box = Enrolment.credentials(dir.join(), null, temp.resolve("box")).id();
-        TestCaches.plant(cluster.control().listing(), dir, dir.dataDir(scheduler), true);
+        TestCaches.plant(cluster.control().listing(), dir.dataDir(scheduler), true);
         running.add(cluster.follow(dir.spec().ledgers().getFirst()));
         cluster.control().awaitRollout(cluster.control().revoke(box), Duration.ofSeconds(60));
         cluster.stopControl();
