@@ -1,13 +1,18 @@
 package hearthcast.box.playback;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.server.publish.LiveChannel;
 import hearthcast.server.publish.LiveChannel.State;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +34,61 @@ class LiveChangesTest extends ChannelStage {
 
         assertThat(cluster.text("tv/900-1.m4s?hearthcast-version=1")).isEqualTo("b 900 1");
         assertThat(cluster.send("GET", "tv/900-1.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNameThatWasForgottenLongAgoDoesNotGiveTheNextRunsBytes(boolean isTakenOver) throws Exception {
+        LiveChannel first = start(encoder, "top.m3u8", false);
+        start(encoder, "top.m3u8", true);
+        for (int segment = 0; segment < 80; segment++) {
+            encode(segment, HIGH, LOW);
+            if (isTakenOver && segment == 75) {
+                running.remove(first);
+            }
+        }
+        assertThat(text("900.m3u8")).contains("900-79.m4s").doesNotContain("hearthcast-version");
+
+        encoder.restart("b", 160);
+        for (int segment = 0; segment < 70; segment++) {
+            encode(segment, HIGH, LOW);
+            assertThat(index().files()).doesNotContainKey("900-1.m4s");
+        }
+
+        assertThat(cluster.text("tv/900-30.m4s?hearthcast-version=1")).isEqualTo("b 900 30");
+        assertThat(cluster.send("GET", "tv/900-init.mp4").statusCode()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"counted", "random", "ranges"})
+    void noUriComesTwiceFromAnEncoderWhoseNamesWrapAround(String names) throws Exception {
+        int round = names.equals("random") ? 340 : 70;
+        start(encoder, "v.m3u8", false);
+        List<String> entries = new ArrayList<>();
+        List<String> had = new ArrayList<>();
+        for (int segment = 0; segment < 3 * round; segment++) {
+            int place = segment % round;
+            String name = switch (names) {
+                case "counted" -> place + ".m4s";
+                case "random" -> UUID.nameUUIDFromBytes(Integer.toString(place).getBytes(UTF_8)) + ".m4s";
+                default -> "all.m4s";
+            };
+            int offset = names.equals("ranges") ? 8 * place : 0;
+            try (var file = new RandomAccessFile(encoder.folder.resolve(name).toFile(), "rw")) {
+                file.seek(offset);
+                file.writeBytes("a %6d".formatted(segment));
+            }
+            entries.add("#EXTINF:2,\n#EXT-X-BYTERANGE:8@%d\n%s\n".formatted(offset, name));
+            int first = Math.max(0, segment - 3);
+            encoder.write(
+                    "v.m3u8",
+                    "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + first + "\n"
+                            + String.join("", entries.subList(first, segment + 1)));
+            pass(ScriptedEncoder.SEGMENT_MS);
+            had.add(text("v.m3u8").substring(text("v.m3u8").lastIndexOf("#EXT-X-BYTERANGE")));
+        }
+
+        assertThat(had).doesNotHaveDuplicates();
     }
 
     @ParameterizedTest

@@ -80,7 +80,7 @@ final class ScriptedEncoder {
                 .toList();
     }
 
-    private void write(String name, String text) throws IOException {
+    void write(String name, String text) throws IOException {
         Files.setLastModifiedTime(Files.writeString(folder.resolve(name), text), FileTime.fromMillis(++writes * 1000));
     }
 }

@@ -30,6 +30,7 @@ import java.util.zip.InflaterInputStream;
  * @param writtenMs by a live publisher's calendar, or 0
  * @param orders by track, how each rendition on demand is played. Empty in the formats before the third.
  * @param hasDeltas whether it and the later ones of its edition can be had by {@link IndexDeltas}
+ * @param notes by subject, what a live publisher leaves for one that carries its programme on. Homes have no use for them.
  */
 public record TitleIndex(
         String entry,
@@ -39,7 +40,8 @@ public record TitleIndex(
         boolean hasEnded,
         long writtenMs,
         Map<Integer, List<StatedStretch>> orders,
-        boolean hasDeltas) {
+        boolean hasDeltas,
+        Map<String, String> notes) {
     private static final int FIRST_FORMAT = 1;
 
     /**
@@ -79,7 +81,7 @@ public record TitleIndex(
         this(entry, playlists, files, rungs, playlists.values().stream().anyMatch(TitleIndex::isEnded), 0, Map.of());
     }
 
-    /** One without deltas. */
+    /** One without deltas or notes. */
     public TitleIndex(
             String entry,
             Map<String, String> playlists,
@@ -88,7 +90,7 @@ public record TitleIndex(
             boolean hasEnded,
             long writtenMs,
             Map<Integer, List<StatedStretch>> orders) {
-        this(entry, playlists, files, rungs, hasEnded, writtenMs, orders, false);
+        this(entry, playlists, files, rungs, hasEnded, writtenMs, orders, false, Map.of());
     }
 
     /** The index of edition {@code id}, for a later edition to carry on from. */
@@ -96,7 +98,7 @@ public record TitleIndex(
         Map<String, List<Piece>> inherited = new HashMap<>(files);
         inherited.replaceAll((_, pieces) ->
                 pieces.stream().map(piece -> piece.inheritedFrom(id)).toList());
-        return new TitleIndex(entry, playlists, inherited, rungs, hasEnded, writtenMs, orders, hasDeltas);
+        return new TitleIndex(entry, playlists, inherited, rungs, hasEnded, writtenMs, orders, hasDeltas, notes);
     }
 
     /** Whether a gateway serves the same published files from both. For titles on demand. */
@@ -156,11 +158,7 @@ public record TitleIndex(
         bytes.write(FORMAT);
         try (var out = new DataOutputStream(bytes)) {
             writeText(out, entry);
-            out.writeInt(playlists.size());
-            for (var playlist : new TreeMap<>(playlists).entrySet()) {
-                writeText(out, playlist.getKey());
-                writeText(out, playlist.getValue());
-            }
+            writeTexts(out, playlists);
             out.writeInt(files.size());
             for (var file : new TreeMap<>(files).entrySet()) {
                 writeText(out, file.getKey());
@@ -182,8 +180,12 @@ public record TitleIndex(
                 out.writeByte(order.getKey());
                 writeOrder(out, order.getValue());
             }
-            if (hasDeltas) {
+            if (hasDeltas || !notes.isEmpty()) {
+                out.writeBoolean(hasDeltas);
+            }
+            if (!notes.isEmpty()) {
                 out.writeBoolean(true);
+                writeTexts(out, notes);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -201,10 +203,7 @@ public record TitleIndex(
         int format = format(fields);
         try (var in = new DataInputStream(new ByteArrayInputStream(fields, 1, fields.length))) {
             String entry = readText(in);
-            Map<String, String> playlists = new HashMap<>();
-            for (int left = in.readInt(); left > 0; left--) {
-                playlists.put(readText(in), readText(in));
-            }
+            Map<String, String> playlists = readTexts(in);
             Map<String, List<Piece>> files = new HashMap<>();
             for (int left = in.readInt(); left > 0; left--) {
                 files.put(readText(in), readPieces(in));
@@ -225,7 +224,9 @@ public record TitleIndex(
             for (int left = in.readInt(); left > 0; left--) {
                 orders.put(in.readUnsignedByte(), readOrder(in));
             }
-            return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, in.read() > 0);
+            boolean hasDeltas = in.read() > 0;
+            Map<String, String> notes = in.read() > 0 ? readTexts(in) : Map.of();
+            return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, notes);
         }
     }
 
@@ -315,6 +316,22 @@ public record TitleIndex(
             pieces.add(new Piece(offset, length, edition, track, sequence, checksum, inline));
         }
         return List.copyOf(pieces);
+    }
+
+    private static void writeTexts(DataOutputStream out, Map<String, String> texts) throws IOException {
+        out.writeInt(texts.size());
+        for (var text : new TreeMap<>(texts).entrySet()) {
+            writeText(out, text.getKey());
+            writeText(out, text.getValue());
+        }
+    }
+
+    private static Map<String, String> readTexts(DataInputStream in) throws IOException {
+        Map<String, String> texts = new HashMap<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            texts.put(readText(in), readText(in));
+        }
+        return texts;
     }
 
     private static void writeText(DataOutputStream out, String text) throws IOException {

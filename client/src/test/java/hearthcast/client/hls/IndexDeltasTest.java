@@ -94,6 +94,6 @@ class IndexDeltasTest {
             }
             playlists.put("r" + rung + ".m3u8", text.toString());
         }
-        return new TitleIndex("r0.m3u8", playlists, files, List.of(), false, first, Map.of(), true);
+        return new TitleIndex("r0.m3u8", playlists, files, List.of(), false, first, Map.of(), true, Map.of());
     }
 }

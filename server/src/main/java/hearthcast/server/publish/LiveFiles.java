@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment's identity is its hash, not its name: a restarted encoder writes new pictures under old names. A name
  * that comes back with other bytes gets a new version, which its URI carries, so both can be in the window at once.
+ * So does one whose earlier bytes have been forgotten, since a paused player may still ask for them.
  */
 final class LiveFiles {
     static final int MAX_FILE_BYTES = 128 << 20;
@@ -54,6 +56,7 @@ final class LiveFiles {
     private static final byte[] FILLER = new byte[Track.GAP_BYTES];
 
     private static final long LISTED = Long.MAX_VALUE;
+    private static final String SPENT_NOTE = "spent";
 
     /** Bytes that have been given a place in the title. */
     static final class Placed {
@@ -75,6 +78,7 @@ final class LiveFiles {
         private int version;
         private long keepMs = LEAST_RETENTION_MS;
         private long listedIn = -1;
+        private boolean isInTop;
         private long expiresMs = LISTED;
 
         /** 0 for a name's first content. */
@@ -144,6 +148,7 @@ final class LiveFiles {
     private final Map<String, NavigableMap<Long, Placed>> named = new HashMap<>();
 
     private final Map<String, Integer> newestVersions = new HashMap<>();
+    private final SpentNames spent = new SpentNames();
 
     /** What another publisher stored, and did not live to list. */
     private final List<Placed> orphans = new ArrayList<>();
@@ -158,12 +163,12 @@ final class LiveFiles {
     private long snapshots;
 
     /** Takes on the files of another publisher's index, which stay for {@code playlistMs} unless they are listed. */
-    synchronized void adopt(Map<String, List<Piece>> files, long playlistMs) {
+    synchronized void adopt(TitleIndex index, long playlistMs) {
+        Optional.ofNullable(index.notes().get(SPENT_NOTE)).ifPresent(spent::adopt);
         Map<List<Integer>, Placed> bySegment = new HashMap<>();
-        files.forEach((name, pieces) -> {
-            String[] pathAndVersion = name.split("//", 2);
-            int version = pathAndVersion.length == 1 ? 0 : Integer.parseInt(pathAndVersion[1]);
-            newestVersions.merge(pathAndVersion[0], version, Math::max);
+        index.files().forEach((name, pieces) -> {
+            int version = versionOf(name);
+            newestVersions.merge(pathOf(name), version, Math::max);
             NavigableMap<Long, Placed> ofName = named.computeIfAbsent(name, _ -> new TreeMap<>());
             for (Piece piece : pieces) {
                 onStored(piece.track(), piece.sequence());
@@ -184,6 +189,11 @@ final class LiveFiles {
                 ofName.put(offset, placed);
             }
         });
+    }
+
+    /** What {@link #adopt(TitleIndex, long)} needs beside the files. */
+    synchronized Map<String, String> notes() {
+        return Map.of(SPENT_NOTE, spent.toNote());
     }
 
     /** Tells what another publisher stored as this segment, so that it can be recognised and need not be sent again. */
@@ -391,6 +401,12 @@ final class LiveFiles {
         placed.keepMs = Math.max(placed.keepMs, retentionMs(playlistMs));
     }
 
+    /** The same for a key or side file of a top playlist, which names it without a version. */
+    synchronized void listInTop(Placed placed) {
+        placed.isInTop = true;
+        list(placed, 0);
+    }
+
     /** The segments placed since the last call, in order. */
     synchronized List<Part> takeUnsent() {
         List<Part> taken = List.copyOf(unsent);
@@ -440,19 +456,19 @@ final class LiveFiles {
     synchronized Map<String, List<Piece>> retained(long nowMs) {
         Map<String, List<Piece>> retained = new HashMap<>();
         named.forEach((name, ofName) -> {
-            ofName.values().removeIf(placed -> hasExpired(placed, nowMs));
+            if (ofName.values().removeIf(placed -> hasExpired(placed, nowMs))
+                    && !name.startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                spent.add(pathOf(name), versionOf(name));
+            }
             ofName.forEach((offset, placed) -> placed.pieces.forEach(piece ->
                     retained.computeIfAbsent(name, _ -> new ArrayList<>()).add(piece.shifted(offset))));
         });
         named.values().removeIf(Map::isEmpty);
         newestVersions.entrySet().removeIf(one -> !named.containsKey(name(one.getKey(), one.getValue())));
-        // A top playlist names its keys and side files without a version. A segment's plain name is its first
-        // content's.
         newestVersions.forEach((path, version) -> {
-            List<Piece> newest = Objects.requireNonNull(retained.get(name(path, version)));
-            int track = newest.getFirst().track();
-            if (track < TrackLayout.FIRST_MEDIA_TRACK || track == TrackLayout.KEY_TRACK) {
-                retained.putIfAbsent(path, newest);
+            Placed newest = find(name(path, version), 0);
+            if (newest != null && newest.isInTop) {
+                retained.putIfAbsent(path, Objects.requireNonNull(retained.get(name(path, version))));
             }
         });
         snapshots++;
@@ -473,7 +489,9 @@ final class LiveFiles {
         int version = newestVersions.getOrDefault(path, 0);
         var nearest = named.getOrDefault(name(path, version), new TreeMap<>())
                 .lowerEntry(reference.offset() + Math.max(1, content.length));
-        if (nearest != null && nearest.getKey() + Math.max(1, nearest.getValue().size()) > reference.offset()) {
+        if (nearest == null) {
+            version = Math.max(version, spent.freeVersion(path));
+        } else if (nearest.getKey() + Math.max(1, nearest.getValue().size()) > reference.offset()) {
             version +=
                     nearest.getKey() == reference.offset() && nearest.getValue().is(content) ? 0 : 1;
         }
@@ -501,6 +519,15 @@ final class LiveFiles {
 
     private static long retentionMs(long playlistMs) {
         return Math.max(LEAST_RETENTION_MS, playlistMs + GATEWAY_LAG_MS);
+    }
+
+    private static String pathOf(String name) {
+        return name.split("//", 2)[0];
+    }
+
+    private static int versionOf(String name) {
+        String[] pathAndVersion = name.split("//", 2);
+        return pathAndVersion.length == 1 ? 0 : Integer.parseInt(pathAndVersion[1]);
     }
 
     private static String name(String path, int version) {

@@ -177,7 +177,7 @@ final class LiveHls implements LiveManifest {
         Map<String, String> texts = new HashMap<>();
         media.forEach((path, playlist) -> texts.put(path, playlist.render(ended, segmentMs())));
         if (multivariant != null) {
-            sessionFiles.forEach(placed -> title.files.list(placed, 0));
+            sessionFiles.forEach(title.files::listInTop);
             boolean known = tracks().stream().allMatch(one -> one.track() < listedTracks);
             if (offered.isEmpty() || (known && isReady(true))) {
                 offered = multivariant.without(this::isUnplayable).text();

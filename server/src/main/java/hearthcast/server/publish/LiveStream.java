@@ -205,7 +205,7 @@ public final class LiveStream {
         TitleIndex index = from.index();
         lastIndex = index;
         live.reserveTracks(title.tracks().size());
-        live.files.adopt(index.inheritedFrom(title.id()).files(), longestPlaylistMs(index));
+        live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {
             int track = SegmentKey.track(key);
             if (track == TrackLayout.INDEX_TRACK) {
@@ -396,7 +396,8 @@ public final class LiveStream {
                 ended,
                 env.calendar().millis(),
                 Map.of(),
-                indexes.hasDeltas(live.tracks()));
+                indexes.hasDeltas(live.tracks()),
+                live.files.notes());
         unsent.addAll(EditionUpload.batches(live.files.takeUnsent()));
         unsent.add(indexes.write(lastIndex, source.segmentMs(), nowMs));
     }
