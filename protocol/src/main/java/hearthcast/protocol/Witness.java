@@ -17,6 +17,9 @@ public interface Witness {
     /** The holder will not use the lease again. Called at most once, perhaps after the lease expired. */
     default void leaseGivenUp(Ticket ticket) {}
 
+    /** The holder gave the box a proof of so many bytes. */
+    default void leaseProved(Ticket ticket, int bytes) {}
+
     /** The box ended this lease's upload and will honour the lease no more. */
     default void leaseSpent(Ticket ticket) {}
 

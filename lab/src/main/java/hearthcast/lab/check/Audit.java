@@ -4,6 +4,7 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.lab.record.FaultEffect;
 import hearthcast.lab.record.Ids;
 import hearthcast.lab.record.Measure;
+import hearthcast.lab.record.ProofStep;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.record.RowKind;
@@ -154,6 +155,14 @@ public final class Audit {
         public void receipt(long box, long term, int number, long bytes, ReceiptState state, long atUs) {
             if (run.samples(box)) {
                 evidence.receipt(Ids.lease(box, term, number), box, bytes * run.shrink(), state, atUs);
+            }
+        }
+
+        @Override
+        public void proof(long box, long term, int number, ProofStep step, long bytes, long atUs) {
+            if (run.samples(box)) {
+                evidence.proof(new GrantRule.Step(
+                        Ids.lease(box, term, number), box, term, number, step, bytes * run.shrink(), atUs));
             }
         }
 

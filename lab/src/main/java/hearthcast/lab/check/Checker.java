@@ -26,7 +26,7 @@ public final class Checker {
             EnumSet.of(RowKind.MANIFEST, RowKind.ASKS, RowKind.ENDS, RowKind.TIMINGS);
 
     /** A clock's absence has a message of its own. */
-    private static final Set<RowKind> OPTIONAL = EnumSet.of(RowKind.CLOCKS, RowKind.WRITERS);
+    private static final Set<RowKind> OPTIONAL = EnumSet.of(RowKind.CLOCKS, RowKind.PROOFS, RowKind.WRITERS);
 
     private Checker() {}
 

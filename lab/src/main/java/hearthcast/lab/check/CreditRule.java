@@ -131,7 +131,7 @@ final class CreditRule {
             if (honest) {
                 violate(lease, claim.box, "was earned, but rejected");
             }
-        } else if (claim.expired && honest && !wasLost(claim)) {
+        } else if (claim.expired && honest && !wasLost(claim.box, claim.sentUs)) {
             outcomes[ReceiptState.EXPIRED.ordinal()]++;
             account.owedReceipts++;
             account.owedBytes += claim.bytes;
@@ -141,9 +141,10 @@ final class CreditRule {
         }
     }
 
-    private boolean wasLost(Claim claim) {
-        return lostWrites.getOrDefault(claim.box, List.of()).stream()
-                .anyMatch(span -> span.fromUs() <= claim.sentUs && claim.sentUs <= span.untilUs());
+    /** Whether the box's disk lost what was written at that time. */
+    boolean wasLost(long box, long atUs) {
+        return lostWrites.getOrDefault(box, List.of()).stream()
+                .anyMatch(span -> span.fromUs() <= atUs && atUs <= span.untilUs());
     }
 
     private void judge(long box, Account account) {

@@ -2,6 +2,7 @@ package hearthcast.lab.check;
 
 import hearthcast.lab.check.RequestRule.Outage;
 import hearthcast.lab.record.Measure;
+import hearthcast.lab.record.ProofStep;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.RunFacts;
 import hearthcast.lab.report.Context;
@@ -36,6 +37,7 @@ final class Evidence {
     private final Striped<RequestRule> requests;
     private final Striped<SlotRule> slots;
     private final Striped<CreditRule> credit;
+    private final Striped<GrantRule> grants;
     private final CapRule cap;
     private final HeldLeases heldLeases = new HeldLeases();
 
@@ -58,6 +60,7 @@ final class Evidence {
         requests = new Striped<>(() -> new RequestRule(findings, naming));
         slots = new Striped<>(() -> new SlotRule(findings, naming));
         credit = new Striped<>(() -> new CreditRule(findings, naming, honestReceipts));
+        grants = new Striped<>(() -> new GrantRule(findings, naming));
         cap = new CapRule(findings, run.capBytesPerS());
     }
 
@@ -168,6 +171,17 @@ final class Evidence {
         }
     }
 
+    /** A total may credit any lease that was proved, so each must have been held. */
+    void proof(GrantRule.Step step) {
+        GrantRule rule = grants.of(step.box());
+        synchronized (rule) {
+            rule.add(step);
+        }
+        if (step.kind() == ProofStep.PROVED) {
+            heldLeases.credited(step.lease());
+        }
+    }
+
     void diskLost(long box, long fromUs, long untilUs) {
         CreditRule rule = credit.of(box);
         synchronized (rule) {
@@ -202,6 +216,11 @@ final class Evidence {
                 rule.forgetAcknowledged(score);
             }
         });
+        grants.all().parallelStream().forEach(rule -> {
+            synchronized (rule) {
+                rule.judgeAcknowledged();
+            }
+        });
         synchronized (cap) {
             cap.judge(untilUs, CapRule.SECOND_US);
         }
@@ -225,6 +244,8 @@ final class Evidence {
         finishRequests();
         inParallel(slots, (rule, _) -> rule.judge(Long.MAX_VALUE, clockErrorUs));
         inParallel(credit, CreditRule::finish);
+        inParallel(
+                grants, (rule, _) -> rule.finish((box, atUs) -> credit.of(box).wasLost(box, atUs)));
         cap.judge(Long.MAX_VALUE, Math.max(1, CapRule.SECOND_US - (severalOrigins ? 2 * clockErrorUs : 0)));
         long leases = slots.all().stream().mapToLong(SlotRule::leases).sum();
         checkTotals(leases);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hearthcast.lab.record.CsvBlocks;
 import hearthcast.lab.record.FaultEffect;
 import hearthcast.lab.record.Measure;
+import hearthcast.lab.record.ProofStep;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.Row;
 import hearthcast.lab.record.RowKind;
@@ -46,6 +47,8 @@ final class RecordReader {
     private static final byte[][] STATE_WORDS = RowKind.words(STATES);
     private static final byte[][] TIMING_WORDS = RowKind.words(TIMINGS);
     private static final byte[][] MEASURE_WORDS = RowKind.words(MEASURES);
+    private static final ProofStep[] STEPS = ProofStep.values();
+    private static final byte[][] STEP_WORDS = RowKind.words(STEPS);
     private static final long LISTED = 1;
     /** Earlier releases' records lack them. */
     private static final Set<String> OPTIONAL_COLUMNS = Set.of("holder", "effect");
@@ -102,7 +105,7 @@ final class RecordReader {
             case MANIFEST -> List.of(Promise.VERIFIED);
             case ASKS, ENDS -> List.of(Promise.VERIFIED, Promise.DEADLINE);
             case CLOCKS, BOXES, SLOTS, LEASES -> List.of(Promise.SLOTS);
-            case RECEIPTS, LEDGER -> List.of(Promise.CREDIT);
+            case RECEIPTS, PROOFS, LEDGER -> List.of(Promise.CREDIT);
             case EGRESS -> List.of(Promise.CAP);
             case WRITERS -> List.of(Promise.values());
             case HOMES, FAULTS, SPENT, CARRIED, MEASURES, TIMINGS, NOTES -> List.of();
@@ -142,6 +145,7 @@ final class RecordReader {
                 case LEASES -> this::lease;
                 case SPENT -> this::spent;
                 case RECEIPTS -> this::receipt;
+                case PROOFS -> this::proof;
                 case LEDGER -> row -> evidence.balance(boxes.add(row, 0), amount(row, 1), amount(row, 2));
                 case EGRESS -> row -> evidence.egress(time(row, 0), amount(row, 1), score);
                 case WRITERS ->
@@ -263,6 +267,17 @@ final class RecordReader {
                                 .formatted(row.text(1), row.text(0), boxes.text(leasedBox)));
             }
             evidence.receipt(lease, box, amount(row, 2), state, time(row, 4));
+        }
+
+        private void proof(Row row) {
+            evidence.proof(new GrantRule.Step(
+                    leases.add(row, 0),
+                    listedBox(row, 1, Promise.CREDIT),
+                    id(row, 2),
+                    (int) row.integer(3, 0, Integer.MAX_VALUE),
+                    STEPS[row.oneOf(4, STEP_WORDS)],
+                    amount(row, 5),
+                    time(row, 6)));
         }
 
         private void measure(Row row) {

@@ -6,6 +6,7 @@ import hearthcast.core.predict.UptimeHistory;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.world.BoxLife;
+import hearthcast.lab.world.HomeWitness;
 import hearthcast.lab.world.TokenCache;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.transfer.Segment;
@@ -64,6 +65,10 @@ final class FleetBox {
 
     boolean holdsReceipts() {
         return !receipts.isEmpty();
+    }
+
+    void finish() {
+        HomeWitness.recordKept(lane.recorder(), receipts.load(), lane.nowUs());
     }
 
     private void live(long atUs) {

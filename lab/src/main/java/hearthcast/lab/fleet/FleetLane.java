@@ -157,6 +157,7 @@ final class FleetLane implements ViewerDriver.Stage {
     /** Switches every home off and closes the record. Call on the loop. */
     FleetStatus finish() {
         List.copyOf(sessions.values()).forEach(this::end);
+        boxes.forEach(FleetBox::finish);
         leases.close();
         recorder.close();
         loop.close();

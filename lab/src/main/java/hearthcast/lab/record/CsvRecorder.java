@@ -225,6 +225,15 @@ public final class CsvRecorder implements Recorder {
     }
 
     @Override
+    public void proof(long box, long term, int number, ProofStep step, long bytes, long atUs) {
+        if (run.samples(box)) {
+            RowWriter row = row(RowKind.PROOFS).lease(box, term, number).number(box);
+            row.number(term).number(number).word(step);
+            row.number(bytes * run.shrink()).number(atUs).end();
+        }
+    }
+
+    @Override
     public void ledger(long box, long receipts, long bytes) {
         if (run.samples(box)) {
             row(RowKind.LEDGER)

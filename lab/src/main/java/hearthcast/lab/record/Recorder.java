@@ -47,6 +47,8 @@ public interface Recorder extends AutoCloseable {
 
     void receipt(long box, long term, int number, long bytes, ReceiptState state, long atUs);
 
+    void proof(long box, long term, int number, ProofStep step, long bytes, long atUs);
+
     /** A box's final balance. */
     void ledger(long box, long receipts, long bytes);
 

@@ -21,6 +21,9 @@ public enum RowKind {
     /** Optional: a drill's {@link LeaseBytes} counts. */
     CARRIED("lease,count,bytes,at_us"),
     RECEIPTS("lease,box,bytes,state,at_us"),
+    /** Optional: each {@link ProofStep}. */
+    PROOFS("lease,box,term,number,step,bytes,at_us"),
+
     LEDGER("box,receipts,bytes"),
     EGRESS("at_us,bytes"),
     /** Optional: a buffering writer says here that it opened, and later that it closed. */

@@ -9,6 +9,7 @@ import hearthcast.lab.sim.net.Incarnation;
 import hearthcast.lab.sim.net.Lanes;
 import hearthcast.lab.sim.net.Machine;
 import hearthcast.lab.world.CounterSums;
+import hearthcast.lab.world.HomeWitness;
 import hearthcast.lab.world.ScenarioFacts;
 import hearthcast.lab.world.TokenCache;
 import hearthcast.lab.world.WarmCaches;
@@ -68,6 +69,8 @@ final class Simulation {
         }
         drain(eachSecond);
         studio.desks.forEach(desk -> desk.leases.close());
+        households.forEach(
+                home -> HomeWitness.recordKept(studio.recorder(), home.unsettledReceipts(), studio.lanes.nowUs()));
         servers.accounts()
                 .forEach(balance -> studio.recorder().ledger(balance.box(), balance.receipts(), balance.bytes()));
     }

@@ -2,6 +2,7 @@ package hearthcast.lab.world;
 
 import hearthcast.lab.record.LeaseLog;
 import hearthcast.lab.record.Measure;
+import hearthcast.lab.record.ProofStep;
 import hearthcast.lab.record.ReceiptState;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.record.Timing;
@@ -10,6 +11,7 @@ import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.Verdict;
+import java.util.List;
 
 /** Writes what one home sends and gets back into the record. Its host supplies true time. */
 public abstract class HomeWitness implements Witness {
@@ -57,6 +59,11 @@ public abstract class HomeWitness implements Witness {
     }
 
     @Override
+    public void leaseProved(Ticket ticket, int bytes) {
+        recorder.proof(ticket.box(), ticket.term(), ticket.number(), ProofStep.PROVED, bytes, nowUs());
+    }
+
+    @Override
     public void leaseSpent(Ticket ticket) {
         recorder.spent(ticket.box(), ticket.term(), ticket.number(), nowUs());
     }
@@ -93,7 +100,9 @@ public abstract class HomeWitness implements Witness {
 
     @Override
     public void receiptHeld(Receipt receipt) {
-        if (!receipt.isTotal()) {
+        if (receipt.isTotal()) {
+            record(recorder, receipt, ProofStep.TOTAL_HELD, nowUs());
+        } else {
             record(receipt, ReceiptState.SENT);
         }
     }
@@ -102,6 +111,7 @@ public abstract class HomeWitness implements Witness {
     public void receiptSubmitted(Receipt receipt) {
         if (receipt.isTotal()) {
             record(receipt, ReceiptState.SENT);
+            record(recorder, receipt, ProofStep.TOTAL_KEPT, nowUs());
         }
     }
 
@@ -114,7 +124,21 @@ public abstract class HomeWitness implements Witness {
                     case EXPIRED -> ReceiptState.EXPIRED;
                     default -> ReceiptState.REJECTED;
                 });
+        if (verdict == Verdict.CREDITED && receipt.isOfRun()) {
+            record(recorder, receipt, receipt.isTotal() ? ProofStep.TOTAL_ACKED : ProofStep.ACKED, nowUs());
+        }
         world.replayAfterUs(receipt).ifPresent(afterUs -> replay(receipt, afterUs));
+    }
+
+    /** For what a box's disk holds when the run ends. */
+    public static void recordKept(Recorder recorder, List<Receipt> unsettled, long atUs) {
+        unsettled.stream()
+                .filter(Receipt::isTotal)
+                .forEach(total -> record(recorder, total, ProofStep.TOTAL_KEPT, atUs));
+    }
+
+    private static void record(Recorder recorder, Receipt receipt, ProofStep step, long atUs) {
+        recorder.proof(receipt.box(), receipt.term(), receipt.number(), step, receipt.bytes(), atUs);
     }
 
     private void record(Receipt receipt, ReceiptState state) {

@@ -175,6 +175,31 @@ class CheckerTest {
                         "box one is credited with 1 receipts",
                         CREDIT),
                 broken("credited twice", sound().replace("ledger", "two", "two,2,2000"), "box two", CREDIT),
+                broken(
+                        "two totals overlap",
+                        proved("L1,one,5,0,total_acked,2000,4000000", "L3,one,5,1,total_acked,500,8000000"),
+                        "acknowledged twice",
+                        CREDIT),
+                broken(
+                        "a total covers a lease that was paid alone",
+                        proved("L1,one,5,0,acked,2000,4000000", "L3,one,5,1,total_acked,500,8000000"),
+                        "acknowledged twice",
+                        CREDIT),
+                broken(
+                        "a total is for more than was proved",
+                        proved("L3,one,5,1,total_acked,2501,8000000"),
+                        "proved 2500",
+                        CREDIT),
+                broken(
+                        "a box dropped a total",
+                        proved("L3,one,5,1,total_held,2500,7000000", "L1,one,5,0,total_kept,2000,8000000"),
+                        "lease L3 was dropped",
+                        CREDIT),
+                broken(
+                        "a proved lease was never held",
+                        proved("L4,one,5,2,proved,1,8000000"),
+                        "only a bid, or nothing",
+                        SLOTS),
                 broken("a byte short", sound().replace("ledger", "two", "two,1,999"), "999 bytes", CREDIT),
                 broken("a box is left out", sound().replace("ledger", "two"), "box two is credited with 0", CREDIT),
                 broken("a box is listed twice", sound().add("ledger", "two,1,1000"), "twice", CREDIT),
@@ -257,6 +282,14 @@ class CheckerTest {
                 argumentSet(
                         "a replay credited once",
                         sound().add("receipts", "L2,two,1000,sent,8000000", "L2,two,1000,acked,9000000")),
+                argumentSet(
+                        "a total sent twice, and followed by a single lease",
+                        proved(
+                                "L1,one,5,0,total_held,2000,3000000",
+                                "L1,one,5,0,total_kept,2000,3000000",
+                                "L1,one,5,0,total_acked,2000,4000000",
+                                "L1,one,5,0,total_acked,2000,5000000",
+                                "L3,one,5,1,acked,500,8000000")),
                 argumentSet("a replay that expired", sound().add("receipts", "L2,two,1000,expired,9000000")),
                 argumentSet(
                         "a forgery that was rejected", sound().add("receipts", "X,two,7,sent,1", "X,two,7,rejected,2")),
@@ -510,6 +543,16 @@ class CheckerTest {
         return sound().without("faults")
                 .add("faults", "event,node,from_us,until_us,effect")
                 .add("faults", faults);
+    }
+
+    /** L1 and L3 are the first leases of one grant. */
+    private static HandRecord proved(String... steps) {
+        return sound().add(
+                        "proofs",
+                        "lease,box,term,number,step,bytes,at_us",
+                        "L1,one,5,0,proved,2000,3000000",
+                        "L3,one,5,1,proved,500,7000000")
+                .add("proofs", steps);
     }
 
     private static HandRecord unanswered() {
