@@ -9,6 +9,6 @@ passed, and so did one for more than was proved. Only a total's last lease had t
 lease, in files and in the simulator. Every proved lease must have been held. It is a new kind of row, so `receipts-*.csv` and its outside readers are unchanged.
 
 **Left.** An acknowledgement does not say whether it is a repeat. So the single proofs that follow an [overlap](../several-starts.md) would be reported as paid
-twice. No drill or simulation makes them: a simulated old disk has only the totals.
+twice. No drill or simulation has two boxes on one disk.
 
 **Tests.** Five planted faults in `CheckerTest.brokenRecords`, from "two totals overlap" on.

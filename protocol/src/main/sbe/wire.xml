@@ -44,6 +44,10 @@
       <validValue name="REJECTED" description="Never credited.">1</validValue>
       <validValue name="EXPIRED" description="Too old to judge.">2</validValue>
     </enum>
+    <set name="Remarks" encodingType="uint8">
+      <choice name="overtaken" description="A later start under the box's id has been credited.">0</choice>
+      <choice name="partlyCredited" description="Of an expired total: some of its leases can still be claimed one by one.">1</choice>
+    </set>
     <composite name="Habits" description="The box's own past, for the availability predictor.">
       <type name="uptimeS" primitiveType="float"/>
       <type name="departuresPerDay" primitiveType="float"/>
@@ -355,6 +359,7 @@
     <field name="batch" id="1" type="int64"/>
     <group name="verdicts" id="2">
       <field name="verdict" id="3" type="Verdict"/>
+      <field name="remarks" id="4" type="Remarks" description="A ledger of 0.5.0 or earlier ends before it."/>
     </group>
   </sbe:message>
   <sbe:message name="Redirect" id="32" description="This replica cannot take the batch now.">

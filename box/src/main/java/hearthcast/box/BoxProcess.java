@@ -60,6 +60,9 @@ public final class BoxProcess implements AutoCloseable {
         Path infoFile = dataDir.resolve(BoxInfo.FILE);
         orWarn(infoFile, () -> Files.deleteIfExists(infoFile));
 
+        if (Enrolment.isSecondBox(join, dataDir)) {
+            Lender.leaveReceiptsToOriginal(dataDir);
+        }
         HomeHost host = resources.add(new HomeHost(loop, socket, join, settings.region(), dataDir));
         boolean isCopy = Enrolment.isCopy(join, dataDir);
         Lender lender = Lender.isNeeded(settings) ? new Lender(resources, loop, host, join, settings, isCopy) : null;

@@ -105,6 +105,14 @@ final class Lender implements Source {
                 || Files.exists(settings.dataDir().resolve(CACHE));
     }
 
+    /** For a copy that becomes a box of its own. The keys that it copied then go, since no receipt needs them. */
+    static void leaveReceiptsToOriginal(Path dataDir) throws IOException {
+        Files.deleteIfExists(dataDir.resolve(RECEIPTS));
+        for (Path aside : SmallFile.keptAside(dataDir.resolve(RECEIPTS))) {
+            Files.delete(aside);
+        }
+    }
+
     /** Call once the core is running. */
     void start() {
         cache.onLost(segment -> loop.execute(() -> host.home().onLost(segment)));

@@ -125,6 +125,18 @@ class CopiedFolderTest implements Wiring {
         assertThat(ledger.balance(id)).isEqualTo(new Balance(id, 2, 2 * RECEIPT_BYTES));
     }
 
+    @Test
+    void aSecondBoxThatIsMadeFromACopyLeavesTheFirstItsReceiptsAndItsKey() throws Exception {
+        lend(original);
+        copyFolder();
+        Files.delete(copy.resolve("identity.json"));
+
+        try (BoxProcess second = start(copy)) {
+            assertThat(page(second, "/metrics")).contains("hearthcast_box_receipts_held 0");
+        }
+        assertThat(copy).isDirectoryNotContaining("glob:**/identity.former-*");
+    }
+
     /** Runs a box until it has earned a receipt, which stays on its disk. Returns the term, or 0 if it offers nothing. */
     private long lend(Path data) throws Exception {
         long term;

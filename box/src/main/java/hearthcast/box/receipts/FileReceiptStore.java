@@ -1,9 +1,11 @@
 package hearthcast.box.receipts;
 
 import hearthcast.box.receipts.ReceiptJournal.Change;
+import hearthcast.box.receipts.ReceiptJournal.Kind;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.SmallFile;
 import hearthcast.core.ledger.ReceiptStore;
+import hearthcast.core.ledger.SingleProofs;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.transport.net.Loop;
@@ -40,6 +42,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
 
     // Guarded by this.
     private final Set<Receipt> held;
+    private final SingleProofs singles = new SingleProofs();
     private final List<Change> unwritten = new ArrayList<>();
     private long highestTerm;
     private int journalled;
@@ -59,6 +62,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         this.clockUs = clockUs;
         this.file = file;
         this.held = contents.held();
+        contents.singles().forEach(singles::add);
         this.highestTerm = contents.highestTerm();
         this.needsRewrite = true; // so that nothing is appended to a torn tail
     }
@@ -83,6 +87,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         try {
             ReceiptJournal.Contents contents = ReceiptJournal.replay(Files.readAllBytes(aside), aside);
             held.addAll(contents.held());
+            contents.singles().forEach(singles::add);
             highestTerm = Math.max(highestTerm, contents.highestTerm());
             recovered.add(aside);
         } catch (IOException e) {
@@ -132,7 +137,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     public synchronized void add(Receipt receipt) {
         highestTerm = Math.max(highestTerm, receipt.term());
         held.add(receipt);
-        journal(new Change(receipt, true));
+        journal(new Change(receipt, Kind.HELD));
         listener.accept(receipt);
     }
 
@@ -150,8 +155,26 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     public synchronized void remove(List<Receipt> settled) {
         for (Receipt receipt : settled) {
             held.remove(receipt);
-            journal(new Change(receipt, false));
+            journal(new Change(receipt, Kind.REMOVED));
         }
+    }
+
+    @Override
+    public synchronized void addSingle(Receipt single) {
+        if (!singles.isFull()) {
+            singles.add(single);
+            journal(new Change(single, Kind.SINGLE));
+        }
+    }
+
+    @Override
+    public synchronized List<Receipt> takeSingles(Receipt total) {
+        return singles.take(total);
+    }
+
+    @Override
+    public synchronized boolean mayLackReceipts() {
+        return mayLackReceipts;
     }
 
     /** Waits until the changes so far are on disk. */
@@ -165,7 +188,7 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
     }
 
     private void journal(Change change) {
-        needsRewrite |= ++journalled > held.size() + MAX_OBSOLETE_CHANGES;
+        needsRewrite |= ++journalled > held.size() + singles.size() + MAX_OBSOLETE_CHANGES;
         if (!needsRewrite) {
             unwritten.add(change);
         }
@@ -192,8 +215,8 @@ public final class FileReceiptStore implements ReceiptStore, AutoCloseable {
         byte[] bytes;
         synchronized (this) {
             rewrite = needsRewrite;
-            bytes = rewrite ? ReceiptJournal.whole(held, highestTerm) : ReceiptJournal.tail(unwritten);
-            journalled = rewrite ? held.size() : journalled;
+            bytes = rewrite ? ReceiptJournal.whole(held, singles.all(), highestTerm) : ReceiptJournal.tail(unwritten);
+            journalled = rewrite ? held.size() + singles.size() : journalled;
             unwritten.clear();
             needsRewrite = false;
             flushQueued = false;

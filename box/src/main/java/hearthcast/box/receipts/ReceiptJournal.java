@@ -2,11 +2,13 @@ package hearthcast.box.receipts;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Crc;
+import hearthcast.core.ledger.SingleProofs;
 import hearthcast.protocol.auth.Receipt;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -22,18 +24,28 @@ final class ReceiptJournal {
     private static final int BODY_BYTES = FIRST_BODY_BYTES + 1;
     private static final int CHANGE_BYTES = BODY_BYTES + Integer.BYTES;
 
-    record Change(Receipt receipt, boolean held) {}
+    /** The ordinals are stored. Releases up to 0.5.0 take the last for a removal, of a receipt that is not there. */
+    enum Kind {
+        REMOVED,
+        HELD,
+
+        /** One of the {@link SingleProofs}. It counts while a total of its grant is held. */
+        SINGLE
+    }
+
+    record Change(Receipt receipt, Kind kind) {}
 
     /** What a file holds, and how many of its changes were read and skipped. */
-    record Contents(Set<Receipt> held, long highestTerm, int sound, int damaged) {}
+    record Contents(Set<Receipt> held, List<Receipt> singles, long highestTerm, int sound, int damaged) {}
 
     private ReceiptJournal() {}
 
-    static byte[] whole(Collection<Receipt> held, long highestTerm) {
-        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + (1 + held.size()) * CHANGE_BYTES);
+    static byte[] whole(Collection<Receipt> held, Collection<Receipt> singles, long highestTerm) {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + (1 + held.size() + singles.size()) * CHANGE_BYTES);
         out.putInt(MAGIC).putInt(VERSION);
-        put(out, new Change(new Receipt(0, highestTerm, 0, 0, 0, 0, 0, 0, Receipt.SINGLE), false));
-        held.forEach(receipt -> put(out, new Change(receipt, true)));
+        put(out, new Change(new Receipt(0, highestTerm, 0, 0, 0, 0, 0, 0, Receipt.SINGLE), Kind.REMOVED));
+        held.forEach(receipt -> put(out, new Change(receipt, Kind.HELD)));
+        singles.forEach(receipt -> put(out, new Change(receipt, Kind.SINGLE)));
         return out.array();
     }
 
@@ -64,6 +76,7 @@ final class ReceiptJournal {
 
     private static Contents replay(ByteBuffer in, int bodyBytes) {
         Set<Receipt> held = new LinkedHashSet<>();
+        SingleProofs singles = new SingleProofs();
         long highestTerm = 0;
         int sound = 0;
         int damaged = 0;
@@ -76,17 +89,21 @@ final class ReceiptJournal {
             sound++;
             Change change = get(in.slice(at, bodyBytes));
             highestTerm = Math.max(highestTerm, change.receipt().term());
-            if (change.held()) {
-                held.add(change.receipt());
-            } else {
-                held.remove(change.receipt());
+            switch (change.kind()) {
+                case REMOVED -> held.remove(change.receipt());
+                case HELD -> held.add(change.receipt());
+                case SINGLE -> singles.add(change.receipt());
             }
         }
-        return new Contents(held, highestTerm, sound, damaged);
+        List<Receipt> needed = held.stream()
+                .filter(Receipt::isTotal)
+                .flatMap(total -> singles.take(total).stream())
+                .toList();
+        return new Contents(held, needed, highestTerm, sound, damaged);
     }
 
     private static Change get(ByteBuffer body) {
-        boolean isHeld = body.get() == 1;
+        Kind kind = Kind.values()[body.get()];
         Receipt receipt = new Receipt(
                 body.getLong(),
                 body.getLong(),
@@ -97,13 +114,13 @@ final class ReceiptJournal {
                 body.getLong(),
                 body.getLong(),
                 body.hasRemaining() ? Byte.toUnsignedInt(body.get()) : Receipt.SINGLE);
-        return new Change(receipt, isHeld);
+        return new Change(receipt, kind);
     }
 
     private static void put(ByteBuffer out, Change change) {
         int at = out.position();
         Receipt receipt = change.receipt();
-        out.put((byte) (change.held() ? 1 : 0))
+        out.put((byte) change.kind().ordinal())
                 .putLong(receipt.box())
                 .putLong(receipt.term())
                 .putInt(receipt.number())

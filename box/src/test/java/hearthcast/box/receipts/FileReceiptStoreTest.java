@@ -36,9 +36,28 @@ class FileReceiptStoreTest {
     }
 
     @Test
+    void singleProofsOutlastRestartsForAsLongAsTheirTotalIsHeld() {
+        Path file = dir.resolve("receipts");
+        Receipt single = new Receipt(5, 7, 64, 9, 0, 1_000, 1, 2, Receipt.OF_RUN);
+        Receipt total = single.asTotal(1_000, 3);
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.add(total);
+            store.addSingle(single);
+        }
+        assertThat(reopened(file)).containsExactly(total);
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            store.remove(List.of(total));
+            assertThat(store.takeSingles(total)).containsExactly(single);
+        }
+        try (FileReceiptStore store = FileReceiptStore.open(file)) {
+            assertThat(store.takeSingles(total)).isEmpty();
+        }
+    }
+
+    @Test
     void aTornTailOrDamagedRecordCostsOnlyThatReceipt() throws IOException {
         Path file = dir.resolve("receipts");
-        byte[] journal = ReceiptJournal.whole(List.of(receipt(0), receipt(1), receipt(2)), 0);
+        byte[] journal = ReceiptJournal.whole(List.of(receipt(0), receipt(1), receipt(2)), List.of(), 0);
         journal[80] ^= 1;
         Files.write(file, Arrays.copyOf(journal, journal.length - 3));
         try (FileReceiptStore store = FileReceiptStore.open(file)) {
@@ -58,11 +77,12 @@ class FileReceiptStoreTest {
             try (FileReceiptStore store = FileReceiptStore.open(file)) {
                 assertThat(store.load()).isEmpty();
                 assertThat(store.mayHoldReceiptsOf(receipt(0).box())).isTrue();
+                assertThat(store.mayLackReceipts()).isTrue();
             }
         }
         for (int i = 0; i < faults.size(); i++) {
             Files.delete(faults.get(i));
-            Files.write(faults.get(i), ReceiptJournal.whole(List.of(receipt(i)), 0));
+            Files.write(faults.get(i), ReceiptJournal.whole(List.of(receipt(i)), List.of(), 0));
         }
         assertThat(reopened(file)).containsExactlyInAnyOrder(receipt(0), receipt(1));
         assertThat(dir).isDirectoryNotContaining("glob:**.unreadable*");
@@ -146,7 +166,7 @@ class FileReceiptStoreTest {
 
     @Test
     void refusesAnotherVersionRatherThanOverwriteIt() throws IOException {
-        byte[] journal = Arrays.copyOf(ReceiptJournal.whole(List.of(), 0), 200);
+        byte[] journal = Arrays.copyOf(ReceiptJournal.whole(List.of(), List.of(), 0), 200);
         Arrays.fill(journal, 7, journal.length, (byte) 3);
         Path file = Files.write(dir.resolve("receipts"), journal);
         assertThatThrownBy(() -> FileReceiptStore.open(file))
@@ -157,7 +177,7 @@ class FileReceiptStoreTest {
     @Test
     void aFlippedBitInTheHeaderCostsNothing() throws IOException {
         for (int bit = 0; bit < Long.SIZE; bit++) {
-            byte[] journal = ReceiptJournal.whole(List.of(receipt(0)), 0);
+            byte[] journal = ReceiptJournal.whole(List.of(receipt(0)), List.of(), 0);
             journal[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
             assertThat(ReceiptJournal.replay(journal, dir).held()).containsExactly(receipt(0));
         }

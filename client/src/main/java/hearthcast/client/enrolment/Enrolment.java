@@ -76,16 +76,30 @@ public final class Enrolment {
         IdentityFile file = new IdentityFile(dataDir, join.cluster());
         IdentityFile.Stored stored = file.read();
         try {
-            FolderMarks marks = FolderMarks.of(dataDir);
-            if (stored.marks() != null && !stored.marks().areOfSameFolder(marks)) {
+            if (isOfAnotherFolder(stored, dataDir)) {
                 return true;
             } else if (stored.isChecked()) {
-                file.write(stored.credentials(), marks);
+                file.write(stored.credentials(), FolderMarks.of(dataDir));
+                FolderSeal.renew(dataDir);
             }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.warn("Cannot mark {}, so a copy of it may not be noticed: {}", dataDir, e.toString());
         }
         return false;
+    }
+
+    /**
+     * Whether identity.json has been deleted in a copy, which is the owner's word that the original is still in use. Call while
+     * holding the folder's lock, and before enrolling.
+     */
+    public static boolean isSecondBox(JoinFile join, Path dataDir) throws IOException {
+        IdentityFile.Stored left = new IdentityFile(dataDir, join.cluster()).leftBehind();
+        return left != null && isOfAnotherFolder(left, dataDir);
+    }
+
+    private static boolean isOfAnotherFolder(IdentityFile.Stored stored, Path dataDir) throws IOException {
+        return stored.marks() != null
+                && (!stored.marks().areOfSameFolder(FolderMarks.of(dataDir)) || FolderSeal.isCopied(dataDir));
     }
 
     /** Takes the owner's word that the identity is used in no other folder, and returns its id. Hold the folder's lock. */
@@ -96,6 +110,7 @@ public final class Enrolment {
         }
         IdentityFile.Stored stored = file.read();
         if (stored.marks() != null) {
+            FolderSeal.renew(dataDir);
             file.write(stored.credentials(), FolderMarks.of(dataDir));
         }
         return stored.credentials().id();

@@ -26,7 +26,12 @@ public record FolderMarks(long inode, long bornNs, long lockChangedNs) {
 
     /** Call while holding the folder's lock. */
     public static FolderMarks of(Path folder) throws IOException {
-        Map<String, Object> own = Files.readAttributes(folder, "unix:ino,creationTime,lastModifiedTime");
+        return of(folder, folder);
+    }
+
+    /** With the inode and the birth of a file in the folder. */
+    static FolderMarks of(Path file, Path folder) throws IOException {
+        Map<String, Object> own = Files.readAttributes(file, "unix:ino,creationTime,lastModifiedTime");
         // Java gives the last change where there is no time of birth.
         long bornNs = ns(own, "creationTime") == ns(own, "lastModifiedTime") ? 0 : ns(own, "creationTime");
         Map<String, Object> lock = Files.readAttributes(folder.resolve(FolderLock.FILE), "unix:ctime");
@@ -37,7 +42,11 @@ public record FolderMarks(long inode, long bornNs, long lockChangedNs) {
     public boolean areOfSameFolder(FolderMarks later) {
         return bornNs != 0 && later.bornNs != 0
                 ? isSameTime(bornNs, later.bornNs)
-                : inode == later.inode || isSameTime(lockChangedNs, later.lockChangedNs);
+                : inode == later.inode || haveSameLock(later);
+    }
+
+    boolean haveSameLock(FolderMarks later) {
+        return isSameTime(lockChangedNs, later.lockChangedNs);
     }
 
     private static boolean isSameTime(long ns, long laterNs) {

@@ -146,6 +146,12 @@ final class IdentityFile {
         }
     }
 
+    /** The spare, if it is whole and the file itself has been deleted. */
+    @Nullable
+    Stored leftBehind() {
+        return exists() ? null : readIfWhole(spare);
+    }
+
     /** Call before enrolling anew. The spare is then the last copy of the key that the old id's receipts need. */
     void keepAsFormer() throws IOException {
         Credentials old;

@@ -6,6 +6,7 @@ import hearthcast.common.process.FolderLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,28 @@ class FolderMarksTest {
         FolderLock.take(renamed).close();
 
         assertThat(before.areOfSameFolder(FolderMarks.of(renamed))).isTrue();
+    }
+
+    @Test
+    void theSealShowsFilesThatWereCopiedIntoAFolderWithTheSameMarks(@TempDir Path temp) throws IOException {
+        Path folder = temp.resolve("box");
+        FolderLock.take(folder).close();
+        FolderSeal.renew(folder);
+        Files.setOwner(folder.resolve(FolderLock.FILE), Files.getOwner(folder));
+        FolderMarks before = FolderMarks.of(folder);
+        // As chown does. The kernel's clock for files moves in ticks.
+        while (before.haveSameLock(FolderMarks.of(folder))) {
+            Files.setOwner(folder.resolve(FolderLock.FILE), Files.getOwner(folder));
+        }
+        assertThat(FolderSeal.isCopied(folder)).isFalse();
+
+        Path original = Files.move(folder.resolve("seal"), temp.resolve("seal"));
+        Files.copy(original, folder.resolve("seal"), StandardCopyOption.COPY_ATTRIBUTES);
+        assertThat(before.areOfSameFolder(FolderMarks.of(folder))).isTrue();
+        assertThat(FolderSeal.isCopied(folder)).isTrue();
+
+        FolderSeal.renew(folder);
+        assertThat(FolderSeal.isCopied(folder)).isFalse();
     }
 
     private static long ns(String seconds) {

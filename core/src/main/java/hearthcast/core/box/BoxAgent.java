@@ -81,7 +81,7 @@ public final class BoxAgent implements Source {
     }
 
     public boolean hasTwin() {
-        return membership.hasTwin();
+        return membership.hasTwin() || outbox.standsBack();
     }
 
     public void onLost(long segment) {
@@ -178,7 +178,7 @@ public final class BoxAgent implements Source {
     }
 
     private Offer offerNow() {
-        boolean mayServe = link.directory().topology().peerUpload() && !outbox.isFull();
+        boolean mayServe = link.directory().topology().peerUpload() && !outbox.isFull() && !outbox.standsBack();
         return mayServe ? offer : new Offer(0, offer.uplinkBytesPerS(), offer.cacheBytes());
     }
 

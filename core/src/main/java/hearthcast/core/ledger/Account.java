@@ -15,9 +15,9 @@ public final class Account {
     private static final int BOX = 0;
     private static final int RECEIPTS = 1;
     private static final int BYTES = 2;
-    private static final int CREDITED = 3;
+    static final int CREDITED = 3;
     private static final int PERIOD_BYTES = 7;
-    private static final int CREDITED_TOPS = 10;
+    static final int CREDITED_TOPS = 10;
     // Two words hold two ints each, addressed in halves.
     private static final int PERIOD_HALF = 2 * 11;
     private static final int PERIOD_RECEIPTS_HALF = PERIOD_HALF + 1;
@@ -30,7 +30,21 @@ public final class Account {
         REPEAT,
         TOO_OLD,
         /** See {@link Doubt.Limit#WAIT}. */
-        NOT_NOW
+        NOT_NOW,
+
+        /** Fresh, though a later start of the box has been credited. */
+        OVERTAKEN,
+
+        /** A total of which some leases have been credited, and some have not. */
+        PARTLY_CREDITED;
+
+        boolean isFresh() {
+            return this == FRESH || this == OVERTAKEN;
+        }
+
+        Outcome overtaken() {
+            return this == FRESH ? OVERTAKEN : this;
+        }
     }
 
     private final Records records;

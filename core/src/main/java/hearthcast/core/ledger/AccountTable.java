@@ -78,11 +78,16 @@ final class AccountTable {
         return new Account(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS);
     }
 
-    /** In an account, or in a record of {@link BlindStarts} if the term is of one. */
-    Account.Outcome remember(int slot, long term, int depth, int number, int form) {
-        return TermIds.isBlind(term)
-                ? BlindStarts.remember(pages.get(slot / PAGE_ACCOUNTS), slot % PAGE_ACCOUNTS, term, number, form)
-                : at(slot).credited().remember(term, depth, number, form);
+    /** In an account, or in a record of {@link BlindStarts} if the term is of one, by the rules of that version of the log. */
+    Account.Outcome remember(int slot, long term, int depth, int number, int form, int version) {
+        Records page = pages.get(slot / PAGE_ACCOUNTS);
+        int record = slot % PAGE_ACCOUNTS;
+        if (TermIds.isBlind(term)) {
+            return BlindStarts.remember(page, record, term, number, form);
+        }
+        return version == LedgerEntry.VERSION
+                ? OpenStarts.remember(page, record, term, depth, number, form)
+                : OpenStarts.rememberHighestOnly(page, record, term, depth, number, form);
     }
 
     void copyOut(int slot, Records to, int record) {

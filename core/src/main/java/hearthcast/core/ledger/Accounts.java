@@ -158,13 +158,13 @@ public sealed class Accounts permits OldAccounts {
     }
 
     Account.Outcome remember(int slot, long term, int depth, int number, int form) {
-        return table.remember(slot, term, depth, number, form);
+        return table.remember(slot, term, depth, number, form, entry.version);
     }
 
     /** Has a record remember a note's lease. False if it did already. */
     boolean remembersAnew(Doubt.Note note) {
         return remember(toChange(note.key()), note.term(), note.depth(), note.number(), note.form())
-                == Account.Outcome.FRESH;
+                .isFresh();
     }
 
     /** Gives a box the credit of another account, and some more. What it has been paid never falls. */
@@ -201,9 +201,9 @@ public sealed class Accounts permits OldAccounts {
 
     private void obey(Order order) {
         switch (order) {
-            case Order.Close(Periods.Closed period, int after) -> {
+            case Order.Close(Periods.Closed period, long operatorMs, int after) -> {
                 if (after == periods.open() && !reconciler.isUnsure()) {
-                    close(period);
+                    close(period, operatorMs);
                 }
             }
             case Order.Adopt(Records closed, int openPeriod, int known) -> reconciler.adopt(closed, openPeriod, known);
@@ -216,9 +216,9 @@ public sealed class Accounts permits OldAccounts {
         }
     }
 
-    void close(Periods.Closed period) {
+    void close(Periods.Closed period, long operatorMs) {
         int open = periods.open();
-        periods = periods.close(period);
+        periods = periods.close(period, operatorMs);
         doubt = periods.open() == open ? doubt : Doubt.none();
     }
 
@@ -231,7 +231,7 @@ public sealed class Accounts permits OldAccounts {
         }
         int number = entry.number(claim);
         Account.Outcome outcome = remember(slot, term, entry.depths[run], number, entry.form(claim));
-        if (outcome == Account.Outcome.FRESH) {
+        if (outcome.isFresh()) {
             int earned = entry.bytes(claim);
             table.at(slots[run]).credit(earned, entry.isCopy(claim), periods.open());
             receipts++;

@@ -1,6 +1,7 @@
 package hearthcast.core.ledger;
 
 import hearthcast.core.ledger.Account.Outcome;
+import hearthcast.protocol.auth.Receipt;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -45,7 +46,7 @@ final class BlindStarts {
         if (start(records, record, live) != start) {
             if (start <= floor(records, record)
                     || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0
-                    || Arrays.binarySearch(records.endedStarts[record], start) >= 0) {
+                    || Arrays.binarySearch(records.starts[record], start) >= 0) {
                 return Outcome.TOO_OLD;
             }
             end(records, record, start(records, record, PREVIOUS));
@@ -53,13 +54,14 @@ final class BlindStarts {
             System.arraycopy(words, at + live, words, at + PREVIOUS, LIVE_WORDS);
             Arrays.fill(words, at + live, at + live + LIVE_WORDS, 0);
         }
-        return credited(records, record, live).remember(term, 0, number, form);
+        Outcome outcome = credited(records, record, live).remember(term, 0, number, form);
+        return live == PREVIOUS && form != Receipt.SINGLE ? outcome.overtaken() : outcome;
     }
 
     private static void end(Records records, int record, long start) {
-        long[] beside = records.endedStarts[record];
+        long[] beside = records.starts[record];
         if (start != 0 && beside.length < MOST_BESIDE) {
-            records.endedStarts[record] = Records.words(LongStream.concat(Arrays.stream(beside), LongStream.of(start))
+            records.starts[record] = Records.words(LongStream.concat(Arrays.stream(beside), LongStream.of(start))
                     .sorted());
         } else {
             endWithin(records, record, start);

@@ -53,8 +53,12 @@ final class Credited {
         return words[at];
     }
 
+    boolean holdsRuns() {
+        return top(1) == HOLDS_RUNS;
+    }
+
     Outcome remember(long term, int depth, int number, int form) {
-        boolean holdsRuns = top(1) == HOLDS_RUNS;
+        boolean holdsRuns = holdsRuns();
         if (form != Receipt.SINGLE) {
             if (term > highestTerm()) {
                 setSingles(0, term, Run.grant(number), 0);
@@ -97,7 +101,10 @@ final class Credited {
                 gaps.fill(number, number + leases);
                 return Outcome.FRESH;
             }
-            return skipped == 0 && (mark == reached || !isTotal) ? Outcome.REPEAT : Outcome.TOO_OLD;
+            if (skipped > 0 || mark > reached) {
+                return Outcome.PARTLY_CREDITED;
+            }
+            return mark == reached || !isTotal ? Outcome.REPEAT : Outcome.TOO_OLD;
         }
         if (first > reached) {
             gaps.add(Run.number(grant, (int) reached), number, top(0) - GRANTS - olderMarks[record].length + 1);

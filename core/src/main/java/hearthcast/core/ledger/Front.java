@@ -295,11 +295,17 @@ public final class Front implements Node {
                 if (fault == UNDECIDED) {
                     undecided = FrontCounter.KEYS_BEHIND;
                 } else if (fault != null) {
-                    verdicts.next().verdict(counted(fault));
+                    verdicts.next().verdict(counted(fault)).remarks().clear();
                 } else if (OUTCOMES[result[claim++]] == Account.Outcome.NOT_NOW) {
                     undecided = FrontCounter.SHED;
                 } else {
-                    verdicts.next().verdict(verdict(OUTCOMES[result[claim - 1]]));
+                    Account.Outcome outcome = OUTCOMES[result[claim - 1]];
+                    verdicts.next()
+                            .verdict(verdict(outcome))
+                            .remarks()
+                            .clear()
+                            .overtaken(outcome == Account.Outcome.OVERTAKEN)
+                            .partlyCredited(outcome == Account.Outcome.PARTLY_CREDITED);
                 }
             }
             if (undecided != null) {
@@ -325,11 +331,10 @@ public final class Front implements Node {
     }
 
     private Verdict verdict(Account.Outcome outcome) {
-        if (outcome == Account.Outcome.TOO_OLD) {
+        if (outcome == Account.Outcome.TOO_OLD || outcome == Account.Outcome.PARTLY_CREDITED) {
             return counted(Verdict.EXPIRED);
         }
-        counters.increment(
-                outcome == Account.Outcome.FRESH ? FrontCounter.RECEIPTS_CREDITED : FrontCounter.RECEIPTS_REPEATED);
+        counters.increment(outcome.isFresh() ? FrontCounter.RECEIPTS_CREDITED : FrontCounter.RECEIPTS_REPEATED);
         return Verdict.CREDITED;
     }
 

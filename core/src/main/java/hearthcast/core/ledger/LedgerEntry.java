@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *            The top bit of the number marks a lease of a granted run, and that of the bytes a copy.
  *            The top bit of the box says that a {@link Depth}, u8, comes before the count, and that one's top
  *            bit that each claim is for its grant's earlier leases too.
- * CLOSE      atMs i64, groups i32, periods closed before it i32, ceilingBytes i64, then its name in UTF-8
+ * CLOSE      atMs i64, groups i32, periods closed before it i32, ceilingBytes i64, operatorMs i64, then its name in UTF-8
  * ADOPT      their open period i32, how many periods they know i32, then encoded {@link Records}, as a forgotten close left them
- * SETTLE     a {@link Settlement}: carried u8, acceptsReplays u8, receipts i64, a count i32 of forks, each two i64, a count
+ * SETTLE     a {@link Settlement}: carried u8, acceptsReplays u8, its end as two i64, receipts i64, a count i32 of forks, each two i64, a count
  *            i32 of names shown, then all names in UTF-8 with a space between them
  * ROLL_BACK  periods closed before it i32
  * </pre>
@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * term for each recall.
  */
 public final class LedgerEntry {
-    public static final byte VERSION = 5;
+    public static final byte VERSION = 6;
+
+    /** That of 0.5.0. Its entries have no {@link Moment}, and keep their own rules; see {@link OpenStarts}. */
+    static final byte PREVIOUS_VERSION = 5;
 
     static final int MAX_CLAIMS = 8_192;
 
@@ -61,15 +64,21 @@ public final class LedgerEntry {
      * Closes the open payout period, if so many are closed already. The accounts hold only the last two, so whoever closes
      * another must have saved those that it pushes out.
      */
-    public static byte[] closing(Periods.Closed period, int after) {
+    public static byte[] closing(Periods.Closed period, long operatorMs, int after) {
         byte[] name = period.name().getBytes(StandardCharsets.UTF_8);
-        return begin(CLOSE, 2 * Long.BYTES + 2 * Integer.BYTES + name.length)
+        return begin(CLOSE, 3 * Long.BYTES + 2 * Integer.BYTES + name.length)
                 .putLong(period.atMs())
                 .putInt(period.groups())
                 .putInt(after)
                 .putLong(period.ceilingBytes())
+                .putLong(operatorMs)
                 .put(name)
                 .array();
+    }
+
+    /** The same, where the operator's calendar is not known. */
+    public static byte[] closing(Periods.Closed period, int after) {
+        return closing(period, 0, after);
     }
 
     /** Gives a restored group some of the accounts that a forgotten close saved. {@link #settling} follows the last. */
@@ -91,9 +100,11 @@ public final class LedgerEntry {
                 .getBytes(StandardCharsets.UTF_8);
         ByteBuffer pairs = ByteBuffer.allocate(2 * forks.size() * Long.BYTES);
         forks.forEach(fork -> pairs.putLong(fork.receipts()).putLong(fork.name()));
-        return begin(SETTLE, 2 + Long.BYTES + 2 * Integer.BYTES + pairs.capacity() + names.length)
+        return begin(SETTLE, 2 + 3 * Long.BYTES + 2 * Integer.BYTES + pairs.capacity() + names.length)
                 .put((byte) told.carried().ordinal())
                 .put((byte) (told.acceptsReplays() ? 1 : 0))
+                .putLong(told.ended().ledgerMs())
+                .putLong(told.ended().operatorMs())
                 .putLong(told.adopted().receipts())
                 .putInt(forks.size())
                 .put(pairs.flip())
@@ -159,6 +170,7 @@ public final class LedgerEntry {
         private final int[] bytes = new int[MAX_CLAIMS];
         private final boolean[] areTotals = new boolean[MAX_CLAIMS];
         final long[] recalled = new long[MAX_CLAIMS];
+        int version;
         int recalls;
         int runs;
         int claims;
@@ -194,9 +206,9 @@ public final class LedgerEntry {
 
         void read(ByteBuffer entry) {
             ByteBuffer in = entry.slice();
-            byte version = in.get();
+            version = in.get();
             byte kind = in.get();
-            if (version != VERSION) {
+            if (version != VERSION && version != PREVIOUS_VERSION) {
                 throw new IllegalStateException("the ledger's log holds an entry of version " + version + ", kind "
                         + kind + "; upgrade this replica");
             }
@@ -225,7 +237,7 @@ public final class LedgerEntry {
             }
         }
 
-        private static Order readOrder(byte kind, ByteBuffer in) {
+        private Order readOrder(byte kind, ByteBuffer in) {
             return switch (kind) {
                 case CLOSE -> readClose(in);
                 case ADOPT -> {
@@ -239,19 +251,22 @@ public final class LedgerEntry {
             };
         }
 
-        private static Order readClose(ByteBuffer in) {
+        private Order readClose(ByteBuffer in) {
             long atMs = in.getLong();
             int groups = in.getInt();
             int after = in.getInt();
             long ceilingBytes = in.getLong();
+            long operatorMs = version == VERSION ? in.getLong() : 0;
             return new Order.Close(
                     new Periods.Closed(StandardCharsets.UTF_8.decode(in).toString(), atMs, groups, ceilingBytes),
+                    operatorMs,
                     after);
         }
 
-        private static Settlement readSettlement(ByteBuffer in) {
+        private Settlement readSettlement(ByteBuffer in) {
             Doubt.Carried carried = Doubt.Carried.values()[in.get()];
             boolean acceptsReplays = in.get() != 0;
+            Moment ended = version == VERSION ? new Moment(in.getLong(), in.getLong()) : Moment.UNKNOWN;
             long receipts = in.getLong();
             List<Ancestry.Fork> forks = new ArrayList<>();
             for (int left = in.getInt(); left > 0; left--) {
@@ -264,7 +279,8 @@ public final class LedgerEntry {
                     new Ancestry(forks, receipts),
                     names.subList(shown, names.size()),
                     carried,
-                    acceptsReplays);
+                    acceptsReplays,
+                    ended);
         }
 
         static List<String> readNames(ByteBuffer in) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 /** Stands for a box's disk in a harness, which keeps it while the box is away. */
 public final class MemoryReceiptStore implements ReceiptStore {
     private final List<Receipt> receipts = new ArrayList<>();
+    private final SingleProofs singles = new SingleProofs();
     private final List<Credentials> formerIds;
     private long highestTerm;
     private Consumer<Receipt> listener = _ -> {};
@@ -52,6 +53,27 @@ public final class MemoryReceiptStore implements ReceiptStore {
     @Override
     public void remove(List<Receipt> settled) {
         settled.forEach(receipts::remove);
+    }
+
+    @Override
+    public void addSingle(Receipt single) {
+        if (!singles.isFull()) {
+            singles.add(single);
+        }
+    }
+
+    @Override
+    public List<Receipt> takeSingles(Receipt total) {
+        return singles.take(total);
+    }
+
+    /** A clone of the disk. */
+    MemoryReceiptStore copy() {
+        MemoryReceiptStore copy = new MemoryReceiptStore(formerIds.toArray(Credentials[]::new));
+        copy.receipts.addAll(receipts);
+        copy.highestTerm = highestTerm;
+        singles.all().forEach(copy::addSingle);
+        return copy;
     }
 
     public boolean isEmpty() {

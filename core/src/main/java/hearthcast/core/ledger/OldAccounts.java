@@ -63,18 +63,19 @@ public final class OldAccounts extends Accounts {
                 if (version == LAST_VERSION) {
                     return super.apply(ByteBuffer.wrap(LedgerEntry.closing(period, after)));
                 }
-                close(period);
+                close(period, 0);
             }
             case LedgerEntry.ADOPT -> {
                 int openPeriod = in.getInt();
-                return super.apply(ByteBuffer.wrap(LedgerEntry.adopting(Records.decode(in), openPeriod, 0)));
+                return super.apply(ByteBuffer.wrap(LedgerEntry.adopting(Records.decode(in), openPeriod, 0))
+                        .put(0, LedgerEntry.PREVIOUS_VERSION));
             }
             case LedgerEntry.ROLL_BACK -> {
                 return super.apply(ByteBuffer.wrap(LedgerEntry.rollingBack(periods.open())));
             }
             default -> {
                 ByteBuffer current =
-                        ByteBuffer.allocate(in.limit()).put(in.rewind()).put(0, LedgerEntry.VERSION);
+                        ByteBuffer.allocate(in.limit()).put(in.rewind()).put(0, LedgerEntry.PREVIOUS_VERSION);
                 if (kind == LedgerEntry.SETTLE) {
                     String carried = EarlierReconciler.Carried.values()[current.get(2)].name();
                     current.put(2, (byte) Doubt.Carried.valueOf(carried).ordinal());
@@ -128,12 +129,12 @@ public final class OldAccounts extends Accounts {
         }
         Account.Outcome outcome = super.remember(slot, term, depth, number, form);
         table.copyOut(slot, scratch, 0);
-        if (scratch.gaps[0].length + scratch.endedStarts[0].length > 0) {
-            for (long start : scratch.endedStarts[0]) {
+        if (scratch.gaps[0].length + scratch.starts[0].length > 0) {
+            for (long start : scratch.starts[0]) {
                 BlindStarts.endWithin(scratch, 0, start);
             }
             scratch.gaps[0] = Records.NO_WORDS;
-            scratch.endedStarts[0] = Records.NO_WORDS;
+            scratch.starts[0] = Records.NO_WORDS;
             table.copyIn(slot, scratch, 0);
         }
         return outcome;

@@ -14,7 +14,6 @@ import hearthcast.protocol.message.RedirectDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Inbound;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -55,6 +54,23 @@ public final class Outbox {
     /** While a restored ledger cannot tell the highest term. */
     private static final long RECALL_AGAIN_US = 3_600_000_000L;
 
+    /** Nothing says when a twin has gone, so a box tries again after this long. If the twin is still there, it is its turn. */
+    static final long STAND_BACK_US = 3_600_000_000L;
+
+    /** Lets it learn the twin's term before it lends again. */
+    private static final long RECALL_AHEAD_US = 60_000_000;
+
+    private record Ruling(Receipt receipt, Verdict verdict, boolean isOvertaken, boolean isPartlyCredited) {
+        static Ruling of(Receipt receipt, SettledDecoder.VerdictsDecoder answer) {
+            boolean hasRemarks = answer.actingBlockLength() > SettledDecoder.VerdictsDecoder.remarksEncodingOffset();
+            return new Ruling(
+                    receipt,
+                    answer.verdict(),
+                    hasRemarks && answer.remarks().overtaken(),
+                    hasRemarks && answer.remarks().partlyCredited());
+        }
+    }
+
     private final Env env;
     private final Credentials me;
     private final Directory directory;
@@ -71,6 +87,7 @@ public final class Outbox {
 
     private List<Receipt> inFlight = List.of();
     private int depthInFlight;
+    private long standsBackUntilUs = Long.MIN_VALUE;
 
     public Outbox(Env env, Credentials me, Directory directory, ReceiptStore store, Witness witness) {
         this(env, me, directory, store, witness, true);
@@ -87,6 +104,9 @@ public final class Outbox {
         this.submission = new Errand(env, this::replicas, this::cutBatch, this::submit);
         this.recall = new Errand(
                 env, this::replicas, () -> true, (replica, id) -> new Submitter().recall(env, replica, me, id));
+        if (store.mayLackReceipts()) {
+            terms.keepApart();
+        }
         if (lends) {
             recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
             store.watch(listener);
@@ -153,8 +173,11 @@ public final class Outbox {
                 && total.bytes() >= (long) alone.bytes() + (earlier == null ? 0 : earlier.bytes())
                 && total.bytes() <= Run.totalBytes(total.mint(), total.number());
         add(mayTotal ? total : alone);
-        if (mayTotal && earlier != null && backlog.covers(total)) {
-            discard(earlier);
+        if (mayTotal && backlog.covers(total)) {
+            store.addSingle(alone);
+            if (earlier != null) {
+                discard(earlier);
+            }
         }
     }
 
@@ -192,6 +215,11 @@ public final class Outbox {
     /** Whether the box should stop taking new uploads, since it may have no room for their receipts. */
     public boolean isFull() {
         return backlog.size() >= CAPACITY - ROOM_FOR_OPEN_UPLOADS;
+    }
+
+    /** Whether it should lend nothing, since the ledger has heard a later start under its id, as from a clone of its disk. */
+    public boolean standsBack() {
+        return env.nowUs() < standsBackUntilUs;
     }
 
     /** Receipts not yet answered. */
@@ -257,6 +285,8 @@ public final class Outbox {
             terms.onRecalled(recalled.term());
             if (TermIds.isBlind(recalled.term())) {
                 recall.startBy(env.nowUs() + env.random().nextLong(RECALL_AGAIN_US / 2, RECALL_AGAIN_US));
+            } else if (env.nowUs() + RECALL_AHEAD_US < standsBackUntilUs) {
+                recall.startBy(standsBackUntilUs - RECALL_AHEAD_US);
             }
         }
     }
@@ -265,26 +295,45 @@ public final class Outbox {
         if (!submission.awaits(settled.batch())) {
             return;
         }
-        List<Verdict> verdicts = new ArrayList<>();
-        for (SettledDecoder.VerdictsDecoder answer : settled.verdicts()) {
-            verdicts.add(answer.verdict());
-        }
-        if (verdicts.size() != inFlight.size()) {
+        SettledDecoder.VerdictsDecoder verdicts = settled.verdicts();
+        if (verdicts.count() != inFlight.size()) {
             return;
         }
-        List<Receipt> answered = inFlight;
+        List<Ruling> rulings = inFlight.stream()
+                .map(receipt -> Ruling.of(receipt, verdicts.next()))
+                .toList();
+        inFlight.forEach(backlog::remove);
+        store.remove(inFlight);
         inFlight = List.of();
         submission.finish();
-        answered.forEach(backlog::remove);
-        store.remove(answered);
+        rulings.forEach(this::follow);
         scheduleNextBatch();
-        if (lends && verdicts.contains(Verdict.EXPIRED)) {
-            terms.onExpired(answered.get(verdicts.indexOf(Verdict.EXPIRED)).term());
+        recall.onWake();
+        rulings.forEach(ruling -> witness.receiptSettled(ruling.receipt, ruling.verdict));
+    }
+
+    private void follow(Ruling ruling) {
+        if (ruling.receipt.isTotal()) {
+            List<Receipt> singles = store.takeSingles(ruling.receipt);
+            if (ruling.isPartlyCredited) {
+                singles.forEach(this::claimAtOnce);
+            }
+        }
+        if (lends && ruling.verdict == Verdict.EXPIRED && !ruling.isPartlyCredited) {
+            terms.onExpired(ruling.receipt.term());
             recall.startBy(env.nowUs());
         }
-        recall.onWake();
-        for (int i = 0; i < answered.size(); i++) {
-            witness.receiptSettled(answered.get(i), verdicts.get(i));
+        if (ruling.isOvertaken && !standsBack() && terms.onOvertaken(ruling.receipt.term())) {
+            standsBackUntilUs = env.nowUs() + STAND_BACK_US;
+            recall.startBy(standsBackUntilUs - RECALL_AHEAD_US);
+        }
+    }
+
+    /** It goes before any later receipt, which could push its grant out of the ledger's memory. */
+    private void claimAtOnce(Receipt single) {
+        if (backlog.add(single, env.nowUs() - MOST_HOLD_US)) {
+            store.add(single);
+            witness.receiptHeld(single);
         }
     }
 

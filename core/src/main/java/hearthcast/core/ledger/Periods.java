@@ -9,8 +9,9 @@ import java.util.stream.Stream;
  *
  * @param forgotten periods that were closed after the backup from which the group was restored
  * @param inDoubt the group was restored, and has not been told whether any such period exists
+ * @param began when the last period ended, be it closed or forgotten
  */
-public record Periods(List<Closed> closed, List<String> forgotten, boolean inDoubt) {
+public record Periods(List<Closed> closed, List<String> forgotten, boolean inDoubt, Moment began) {
     /** How many closed periods the accounts still hold. */
     public static final int KEPT = Account.PERIODS - 1;
 
@@ -35,6 +36,15 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
     public Periods {
         closed = List.copyOf(closed);
         forgotten = List.copyOf(forgotten);
+    }
+
+    /** As 0.5.0 and earlier releases stored them. */
+    public Periods(List<Closed> closed, List<String> forgotten, boolean inDoubt) {
+        this(
+                closed,
+                forgotten,
+                inDoubt,
+                new Moment(closed.isEmpty() ? 0 : closed.getLast().atMs(), 0));
     }
 
     public int open() {
@@ -64,19 +74,28 @@ public record Periods(List<Closed> closed, List<String> forgotten, boolean inDou
     }
 
     /** Closing under a name already used changes nothing, so the command can be repeated safely. */
-    Periods close(Closed period) {
+    Periods close(Closed period, long operatorMs) {
         if (inDoubt || knows(period.name()) || closed.size() == MAX_CLOSED) {
             return this;
         }
-        return new Periods(Stream.concat(closed.stream(), Stream.of(period)).toList(), forgotten, false);
+        return new Periods(
+                Stream.concat(closed.stream(), Stream.of(period)).toList(),
+                forgotten,
+                false,
+                new Moment(period.atMs(), operatorMs));
     }
 
     Periods doubted() {
-        return new Periods(closed, forgotten, true);
+        return new Periods(closed, forgotten, true, began);
     }
 
     Periods reconciled(List<String> paid) {
         Stream<String> news = paid.stream().distinct().filter(name -> !knows(name));
-        return new Periods(closed, Stream.concat(forgotten.stream(), news).toList(), false);
+        return new Periods(closed, Stream.concat(forgotten.stream(), news).toList(), false, began);
+    }
+
+    /** Says when the last forgotten period ended, if that is news. */
+    Periods openSince(Moment ended) {
+        return ended.equals(Moment.UNKNOWN) ? this : new Periods(closed, forgotten, inDoubt, ended);
     }
 }

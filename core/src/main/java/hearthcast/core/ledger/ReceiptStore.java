@@ -28,4 +28,15 @@ public interface ReceiptStore {
     void add(Receipt receipt);
 
     void remove(List<Receipt> settled);
+
+    /** Keeps one of the {@link SingleProofs}. Call it after adding the total. */
+    void addSingle(Receipt single);
+
+    /** Removes those of a total that has been answered. */
+    List<Receipt> takeSingles(Receipt total);
+
+    /** Whether a later start may find receipts that this one could not read. */
+    default boolean mayLackReceipts() {
+        return false;
+    }
 }

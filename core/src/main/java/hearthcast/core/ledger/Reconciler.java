@@ -121,7 +121,7 @@ final class Reconciler {
                 told.acceptsReplays() || (basis.acceptsReplays() && !hasNews),
                 false,
                 basis.adopted());
-        accounts.periods = before.reconciled(all);
+        accounts.periods = before.reconciled(all).openSince(told.ended());
         accounts.doubt = doubt.settled(open, next);
     }
 

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 
 /**
  * Some accounts side by side: {@link Account#WORDS} longs for each, and beside them its {@link Credited older marks}, its
- * {@link SkippedLeases} and its ended {@link BlindStarts}. The arrays of the last two are replaced, never changed, so copies share them.
+ * {@link SkippedLeases} and its other starts, as {@link OpenStarts} or {@link BlindStarts} lists them. The arrays of the last two are replaced, never changed, so copies share them.
  */
 public final class Records {
     static final byte[] NO_MARKS = {};
@@ -22,16 +22,16 @@ public final class Records {
     public final long[] words;
     final byte[][] olderMarks;
     final long[][] gaps;
-    final long[][] endedStarts;
+    final long[][] starts;
 
     public Records(int size) {
         words = new long[size * Account.WORDS];
         olderMarks = new byte[size][];
         gaps = new long[size][];
-        endedStarts = new long[size][];
+        starts = new long[size][];
         Arrays.fill(olderMarks, NO_MARKS);
         Arrays.fill(gaps, NO_WORDS);
-        Arrays.fill(endedStarts, NO_WORDS);
+        Arrays.fill(starts, NO_WORDS);
     }
 
     public int size() {
@@ -47,7 +47,7 @@ public final class Records {
                 .sum();
     }
 
-    /** Each record's words, then its older marks, gaps and ended starts, each after their count; little-endian. */
+    /** Each record's words, then its older marks, gaps and other starts, each after their count; little-endian. */
     public byte[] encode() {
         int length = IntStream.range(0, size()).map(this::encodedBytes).sum();
         ByteBuffer out = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
@@ -57,7 +57,7 @@ public final class Records {
             }
             out.putChar((char) olderMarks[record].length).put(olderMarks[record]);
             put(gaps[record], out);
-            put(endedStarts[record], out);
+            put(starts[record], out);
         }
         return out.array();
     }
@@ -97,7 +97,7 @@ public final class Records {
     void copyBeside(int record, Records to, int toRecord) {
         to.olderMarks[toRecord] = olderMarks[record].length == 0 ? NO_MARKS : olderMarks[record].clone();
         to.gaps[toRecord] = gaps[record];
-        to.endedStarts[toRecord] = endedStarts[record];
+        to.starts[toRecord] = starts[record];
     }
 
     Records range(int from, int to) {
@@ -112,7 +112,7 @@ public final class Records {
         return WORD_BYTES
                 + 3 * Character.BYTES
                 + olderMarks[record].length
-                + (gaps[record].length + endedStarts[record].length) * Long.BYTES;
+                + (gaps[record].length + starts[record].length) * Long.BYTES;
     }
 
     /** @param hasGaps false for the records of earlier releases, which end with their older marks */
@@ -129,7 +129,7 @@ public final class Records {
             in.get(records.olderMarks[record]);
             if (hasGaps) {
                 records.gaps[record] = get(in);
-                records.endedStarts[record] = get(in);
+                records.starts[record] = get(in);
             }
         }
         return record == records.size() ? records : records.range(0, record);

@@ -10,6 +10,18 @@ import java.util.List;
  * @param said periods that count as paid on the operator's word
  * @param carried whether any of all these was closed after the backup that carried credit
  * @param acceptsReplays lets it close periods although it has not seen which leases were paid
+ * @param ended when the last of these periods ended
  */
 public record Settlement(
-        List<String> shown, Ancestry adopted, List<String> said, Doubt.Carried carried, boolean acceptsReplays) {}
+        List<String> shown,
+        Ancestry adopted,
+        List<String> said,
+        Doubt.Carried carried,
+        boolean acceptsReplays,
+        Moment ended) {
+    /** Leaves the start of the open period as it is. */
+    public Settlement(
+            List<String> shown, Ancestry adopted, List<String> said, Doubt.Carried carried, boolean acceptsReplays) {
+        this(shown, adopted, said, carried, acceptsReplays, Moment.UNKNOWN);
+    }
+}

@@ -14,7 +14,8 @@ import hearthcast.protocol.Times;
  * <p>A restored ledger cannot give that word while it may yet adopt a close that it forgot, with terms of any height. It
  * answers with a blind id, and the box makes a blind start above that.
  *
- * <p>Nor can ordinary ids be in order between twins, which run on copies of one folder. One that learns of another makes blind starts.
+ * <p>Twins, which run on copies of one folder, leap to different ids, and the ledger keeps a few such {@link OpenStarts}. One
+ * that is told by the ledger of a later twin stands back. One that learns of a twin in another way makes blind starts.
  *
  * <p>So a term's id may be lower than the one before. Compare ids only for equality.
  */
@@ -46,6 +47,11 @@ public final class TermIds {
     private long highest;
     private long highestBlind;
     private long last;
+
+    /** The first id of the start that {@link #last} is of. */
+    private long first;
+
+    private boolean isOvertaken;
     private long expiredStart;
     private boolean keepsApart;
     private Answer answer = Answer.NONE;
@@ -82,16 +88,27 @@ public final class TermIds {
     /** The id of a term that opens now, at a shard whose calendar reads {@code shardMs}. */
     public long next(long shardMs) {
         if (answer == Answer.HIGHEST && !keepsApart) {
-            highest += highest == last && last != 0 ? 1 : leap(shardMs);
+            if (highest == last && last != 0) {
+                highest++;
+            } else {
+                highest += leap(shardMs);
+                begin(highest);
+            }
             last = highest;
         } else if (!isBlind(last) || isOutranked()) {
             long above = start(Math.max(blindAt(shardMs), highestBlind));
             last = firstOf(above + env.random().nextLong(1, START_SPREAD_MS));
             highestBlind = last;
+            begin(last);
         } else {
             last++;
         }
         return last;
+    }
+
+    private void begin(long term) {
+        first = term;
+        isOvertaken = false;
     }
 
     /** A box with an old disk leaps from the same id as its last start did. The calendar makes the later leap the longer. */
@@ -107,10 +124,20 @@ public final class TermIds {
                 : highest > last || answer == Answer.CANNOT_TELL;
     }
 
-    /** Says that a twin is lending. The next term begins a new start, since the ledger may have ended this one for the twin's. */
+    /** Says that other receipts of this id are out of reach, with a twin or in an unreadable file. The next term begins a blind start. */
     public void keepApart() {
         keepsApart = true;
         last = 0;
+    }
+
+    /** False if that term is of an earlier start, which the present one may itself have overtaken. */
+    boolean onOvertaken(long term) {
+        if (last == 0 || term < first || term > last) {
+            return false;
+        }
+        isOvertaken = true;
+        onExpired(term);
+        return true;
     }
 
     void onExpired(long term) {
@@ -133,7 +160,8 @@ public final class TermIds {
         if (answer == Answer.NONE && isBlind(last) && highestInLedger > last) {
             onExpired(last);
         }
-        keepsApart |= answer == Answer.HIGHEST && !isBlind(highestInLedger) && highestInLedger > highest;
+        keepsApart |=
+                !isOvertaken && answer == Answer.HIGHEST && !isBlind(highestInLedger) && highestInLedger > highest;
         answer = isBlind(highestInLedger) ? Answer.CANNOT_TELL : Answer.HIGHEST;
         onDisk(highestInLedger);
     }

@@ -35,7 +35,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW -> {}
+                case TOO_OLD, NOT_NOW, OVERTAKEN, PARTLY_CREDITED -> {}
             }
         }
         assertThat(accounts.receipts()).isEqualTo(credited.size());
@@ -54,7 +54,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW -> {}
+                case TOO_OLD, NOT_NOW, OVERTAKEN, PARTLY_CREDITED -> {}
             }
             if (step == 500) {
                 accounts = copy(accounts);
@@ -192,7 +192,7 @@ class AccountsTest {
             long start = random.nextInt(4) > 0 ? 0 : 1L << 62 | (long) random.nextInt(12) << 20;
             int number = Run.number(step % 300 / 4 + random.nextInt(40), random.nextInt(4) * 21);
             Lease lease = new Lease(1, start + 3 + step / 300 - random.nextInt(3), number);
-            if (claim(accounts, 1, lease.term(), number, random.nextInt(8) > 0) == Outcome.FRESH) {
+            if (claim(accounts, 1, lease.term(), number, random.nextInt(8) > 0).isFresh()) {
                 assertThat(credited.add(lease)).isTrue();
             }
         }
@@ -260,7 +260,8 @@ class AccountsTest {
             Lease lease = new Lease(1, start + 1 + step / 1_000, Run.number(grant, random.nextInt(8) * 9));
             Outcome outcome = claim(accounts, 1, lease.term(), random.nextInt(2), lease.number(), true);
             if (start == 0 || outcome != Outcome.TOO_OLD) {
-                assertThat(outcome).isEqualTo(credited.add(lease) ? Outcome.FRESH : Outcome.REPEAT);
+                assertThat(outcome.isFresh() ? Outcome.FRESH : outcome)
+                        .isEqualTo(credited.add(lease) ? Outcome.FRESH : Outcome.REPEAT);
             }
             if (step % 700 == 0) {
                 accounts = copy(accounts);

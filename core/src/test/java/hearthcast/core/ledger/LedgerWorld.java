@@ -183,21 +183,33 @@ final class LedgerWorld implements Directory, CreditLog {
         };
     }
 
-    /** A box whose address is its id. */
+    /** A box whose address is its id, unless it is a clone. */
     final class Box implements Node, Witness {
         final Credentials me;
+        final long address;
         final Map<Receipt, Verdict> verdicts = new HashMap<>();
         MemoryReceiptStore store = new MemoryReceiptStore();
         Outbox outbox;
 
         Box(long id) {
+            this(id, id, new MemoryReceiptStore());
+        }
+
+        private Box(long id, long address, MemoryReceiptStore disk) {
             me = KEYS.credentials(id);
-            nodes.put(id, this);
+            this.address = address;
+            store = disk;
+            nodes.put(address, this);
             restart();
         }
 
+        /** Starts another box on a clone of this one's disk. */
+        Box cloneAt(long otherAddress) {
+            return new Box(me.id(), otherAddress, store.copy());
+        }
+
         void restart() {
-            outbox = new Outbox(env(me.id()), me, LedgerWorld.this, store, this);
+            outbox = new Outbox(env(address), me, LedgerWorld.this, store, this);
             outbox.onWake();
         }
 

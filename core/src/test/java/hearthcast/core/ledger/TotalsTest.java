@@ -140,7 +140,7 @@ class TotalsTest {
     }
 
     /** Uses a grant with pauses, some of which outlast the hold, and returns its bytes. */
-    private static long play(LedgerWorld world, Outbox outbox, long term, int grant) {
+    static long play(LedgerWorld world, Outbox outbox, long term, int grant) {
         outbox.mayLease(term, grant, world.nowUs + 100 * SECOND);
         int leases = 0;
         for (long atUs = 0; atUs < 99 * SECOND && leases < Run.MAX_LEASES; leases++) {
@@ -151,7 +151,7 @@ class TotalsTest {
         return 1_000L * leases;
     }
 
-    private static void prove(Outbox outbox, long term, int grant, int index) {
+    static void prove(Outbox outbox, long term, int grant, int index) {
         outbox.add(ofRun(term, grant, index, Run.MAX_LEASES, false), total(term, grant, index, 1_000 * (index + 1)));
     }
 

@@ -2,14 +2,19 @@ package hearthcast.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.core.ledger.Periods;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.server.ledger.LedgerClient;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A period pays no box more than the operator's ceiling, and the ledger keeps all of its credit. */
 class CeilingTest extends LedgerStories {
@@ -49,6 +54,30 @@ class CeilingTest extends LedgerStories {
         assertThat(ledger("export", "--period", "first")).containsExactly(HEADER, ANN + ",64," + FARMED);
         assertThat(ledger("export", "--period", "first", "--held")).containsExactly(HEADER);
         assertThat(refusal("export", "--held")).contains("--period");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "latest.backup", "latest.backup december.zip"})
+    void aPeriodBeginsAtTheCloseThatARestoreForgot(String lostFiles) throws Exception {
+        start(1);
+        ledger("close", "november");
+        ledger("backup", dir.resolve("backup").toString());
+        ledger("close", "december");
+        for (String file : List.of("latest.backup", "december.zip")) {
+            if (lostFiles.contains(file)) {
+                Files.delete(cluster.payoutsDir().resolve(file));
+            }
+        }
+        long afterMs = System.currentTimeMillis();
+        restoreOnEachHost(dir.resolve("backup").toString());
+        ledger("reconcile", "--paid", "december", "--accept-replays");
+
+        try (LedgerClient client = new LedgerClient(cluster, Duration.ofSeconds(30))) {
+            Periods periods = client.periods().getFirst();
+            assertThat(periods.began().ledgerMs())
+                    .isGreaterThan(periods.closed().getLast().atMs())
+                    .isLessThanOrEqualTo(lostFiles.contains("december") ? System.currentTimeMillis() : afterMs);
+        }
     }
 
     private void farm(long box) throws Exception {

@@ -59,6 +59,26 @@ class LedgerRestoreTest extends LedgerStories {
     }
 
     @Test
+    void aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String monday = backup("monday");
+        credit(ANN, 1);
+        String tuesday = backup("tuesday");
+        restoreOnEachHost(monday);
+        ledger("reconcile", "--nothing-paid");
+        credit(ANN, 2);
+        ledger("close", "2027-01");
+        Files.delete(cluster.payoutsDir().resolve("latest.backup"));
+        restoreOnEachHost(tuesday);
+
+        assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
+                .contains("--accept-loss");
+        ledger("reconcile", "--paid", "2027-01", "--accept-replays", "--accept-loss");
+        ledger("close", "2027-02");
+    }
+
+    @Test
     void aCloseThatDiedAfterItsBackupIsPaidFromThatAndOnlyOnce() throws Exception {
         start(1);
         credit(ANN, 0);
@@ -122,7 +142,8 @@ class LedgerRestoreTest extends LedgerStories {
                         admin.send(
                                 replica,
                                 "POST",
-                                "/ledger/v5/close?period=2027-01&ceiling=1000000&groups=0&after=0",
+                                "/ledger/v6/close?period=2027-01&at=" + System.currentTimeMillis()
+                                        + "&operator-at=0&ceiling=1000000&groups=0&after=0",
                                 new byte[0]);
                         return true;
                     } catch (IOException ignored) {

@@ -168,13 +168,28 @@ final class LedgerTasks {
                 description = "Pays no box for more than this rate over the whole period. Default: ${DEFAULT-VALUE}.")
         BigDecimal ceilingMbps = BigDecimal.valueOf(20);
 
+        /**
+         * Lets a period close after a calendar has jumped. Off, since nothing checks it. Turn it on when close asks for
+         * it. It lifts a refusal, and no gain was measured. See journal/bugs/ceiling_mixes_calendars.md.
+         */
+        @Option(
+                names = "--length-s",
+                paramLabel = "S",
+                description = "The period's length, for its ceiling. It says when it needs this.")
+        @Nullable
+        Integer lengthS;
+
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
             Options.requireWithin("--ceiling-mbps", ceilingMbps, 0, Mbps.MAX);
             if (Mbps.toBytesPerS(ceilingMbps) == 0) {
                 throw new BadInput("--ceiling-mbps must be above 0, or the period would pay nothing");
             }
-            payouts(ledger).close(name, new Ceiling(Mbps.toBytesPerS(ceilingMbps)));
+            if (lengthS != null && lengthS < 0) {
+                throw new BadInput("--length-s must not be negative");
+            }
+            Duration length = lengthS == null ? null : Duration.ofSeconds(lengthS);
+            payouts(ledger).close(name, new Ceiling(Mbps.toBytesPerS(ceilingMbps), length));
             out.println("Period " + name + " is closed.");
         }
     }

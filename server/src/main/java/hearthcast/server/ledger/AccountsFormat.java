@@ -4,6 +4,7 @@ import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountsFormat {
     static final int MAGIC = 0x48434c41; // HCLA
-    static final int VERSION = 5;
+    static final int VERSION = 6;
+
+    /** That of 0.5.0, which has no {@link Moment}. Earlier ones need a migration. */
+    static final int OLDEST_VERSION = 5;
 
     private AccountsFormat() {}
 
@@ -38,10 +42,10 @@ final class AccountsFormat {
         Reader(InputStream stream) throws IOException {
             in = new DataInputStream(stream);
             int version = readVersion(in);
-            if (version < VERSION) {
+            if (version < OLDEST_VERSION) {
                 throw new IOException("an earlier release wrote these accounts; run `hearthcast migrate`");
             }
-            Periods periods = readPeriods(in);
+            Periods periods = readPeriods(in, version);
             Doubt doubt = readDoubt(in);
             preamble = new Preamble(periods, doubt.with(readBasis(in), doubt.limit()), readForks(in));
             left = in.readInt();
@@ -107,6 +111,8 @@ final class AccountsFormat {
         }
         writeNames(periods.forgotten(), out);
         out.writeBoolean(periods.inDoubt());
+        out.writeLong(periods.began().ledgerMs());
+        out.writeLong(periods.began().operatorMs());
     }
 
     private static void writeDoubt(Doubt doubt, DataOutputStream out) throws IOException {
@@ -160,7 +166,7 @@ final class AccountsFormat {
                 : null;
     }
 
-    private static void writeForks(List<Ancestry.Fork> forks, DataOutputStream out) throws IOException {
+    static void writeForks(List<Ancestry.Fork> forks, DataOutputStream out) throws IOException {
         out.writeInt(forks.size());
         for (Ancestry.Fork fork : forks) {
             out.writeLong(fork.receipts());
@@ -191,12 +197,14 @@ final class AccountsFormat {
         return List.copyOf(names);
     }
 
-    private static Periods readPeriods(DataInputStream in) throws IOException {
+    private static Periods readPeriods(DataInputStream in, int version) throws IOException {
         List<Periods.Closed> closed = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             closed.add(new Periods.Closed(in.readUTF(), in.readLong(), in.readInt(), in.readLong()));
         }
-        return new Periods(closed, readNames(in), in.readBoolean());
+        return version == OLDEST_VERSION
+                ? new Periods(closed, readNames(in), in.readBoolean())
+                : new Periods(closed, readNames(in), in.readBoolean(), new Moment(in.readLong(), in.readLong()));
     }
 
     static ByteBuffer readBlock(DataInputStream in) throws IOException {

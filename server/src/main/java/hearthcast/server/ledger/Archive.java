@@ -105,7 +105,7 @@ enum Archive {
         return BACKUP.groups(backup).stream()
                 .map(group ->
                         BACKUP.read(backup, group, entry -> AccountsFormat.readVersion(new DataInputStream(entry))))
-                .anyMatch(version -> version < AccountsFormat.VERSION);
+                .anyMatch(version -> version < AccountsFormat.OLDEST_VERSION);
     }
 
     List<Integer> groups(Path file) {

@@ -1,8 +1,12 @@
 package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Account;
+import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Earned;
+import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.Preamble;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -11,11 +15,12 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
  * Rows of credit as a stream: a version, in version 3 a period's ceiling, then blocks of box, receipts, bytes and copies' bytes,
- * each after its count. The rows are the whole credit, whatever the ceiling.
+ * each after its count. The rows are the whole credit, whatever the ceiling. Since 0.6.0 a period's {@link Ending} follows.
  */
 final class BalanceStream {
     private static final int VERSION = 2;
@@ -23,6 +28,13 @@ final class BalanceStream {
     private static final int ROW_BYTES = 4 * Long.BYTES;
     private static final int BLOCK_ROWS = 1_024;
     private static final int END = -1;
+
+    /**
+     * When a period was closed, and in which history.
+     *
+     * @param history where the accounts stood at that close, or at some time after it
+     */
+    record Ending(Moment at, Ancestry history) {}
 
     private BalanceStream() {}
 
@@ -33,10 +45,30 @@ final class BalanceStream {
     }
 
     /** The same for one closed period, which the accounts must still hold. */
-    static void writePeriod(ChunkSource accounts, Periods periods, int period, OutputStream out) throws IOException {
-        out.write(WITH_CEILING);
-        new DataOutputStream(out).writeLong(periods.closed().get(period).ceilingBytes());
-        writeBlocks(accounts, account -> account.in(period), out);
+    static void writePeriod(ChunkSource accounts, Preamble preamble, int period, OutputStream out) throws IOException {
+        Periods.Closed closed = preamble.periods().closed().get(period);
+        DataOutputStream data = new DataOutputStream(out);
+        data.write(WITH_CEILING);
+        data.writeLong(closed.ceilingBytes());
+        long[] receipts = {0};
+        ChunkSource counted = use -> accounts.forEachChunk(chunk -> {
+            receipts[0] += chunk.receipts();
+            use.accept(chunk);
+        });
+        writeBlocks(counted, account -> account.in(period), out);
+        data.writeLong(closed.atMs());
+        AccountsFormat.writeForks(preamble.forks(), data);
+        data.writeLong(receipts[0]);
+    }
+
+    /** Reads a whole period. Empty for one that an earlier release saved. */
+    static Optional<Ending> readEnding(InputStream stream) throws IOException {
+        read(stream, (_, _) -> {});
+        DataInputStream in = new DataInputStream(new ByteArrayInputStream(stream.readAllBytes()));
+        return in.available() == 0
+                ? Optional.empty()
+                : Optional.of(new Ending(
+                        new Moment(in.readLong(), 0), new Ancestry(AccountsFormat.readForks(in), in.readLong())));
     }
 
     private static void writeBlocks(ChunkSource accounts, Function<Account, Earned> part, OutputStream out)

@@ -1,25 +1,68 @@
 package hearthcast.server.ledger;
 
+import hearthcast.BadInput;
+import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most that a period pays one box, as a rate held for the period's whole length. A box states its own speed and its
  * neighbours sign for its bytes, so this is the one bound on its pay that rests on nothing that a home says.
+ *
+ * <p>The ledger's calendar and the operator's each measure the length. They may differ by any amount, so long as that stays the same.
+ *
+ * @param statedLength the operator's word, for when the calendars cannot tell
  */
-public record Ceiling(long bytesPerS) {
+public record Ceiling(long bytesPerS, @Nullable Duration statedLength) {
     /** Credit follows an upload within this time, so a period also has that much of the work before it. */
     private static final long CREDIT_LAG_MS = 120_000;
+
+    // Two lengths agree within the first, and one part in so many for clocks that run free.
+    private static final long SLACK_MS = 60_000;
+    private static final long DRIFT = 5_000;
 
     /**
      * For the open period, if it is closed now.
      *
      * @param foundedMs when the first period began, or 0 if that is not known. It then has no ceiling.
      */
-    long bytes(Periods periods, long foundedMs, long nowMs) {
-        long beganMs = periods.closed().isEmpty()
-                ? foundedMs
-                : periods.closed().getLast().atMs();
-        double seconds = (Math.max(0, nowMs - beganMs) + CREDIT_LAG_MS) / 1e3;
-        return beganMs == 0 ? Periods.Closed.NO_CEILING : (long) (seconds * (double) bytesPerS);
+    long bytes(Moment began, long foundedMs, Moment now) {
+        boolean isFirst = began.equals(Moment.UNKNOWN);
+        if (statedLength == null && isFirst && foundedMs == 0) {
+            return Periods.Closed.NO_CEILING;
+        }
+        long lengthMs = statedLength != null
+                ? statedLength.toMillis()
+                : isFirst ? firstLengthMs(foundedMs, now) : lengthMs(began, now);
+        return (long) ((lengthMs + CREDIT_LAG_MS) / 1e3 * (double) bytesPerS);
+    }
+
+    /** The ledger was not there when it began. The shorter length only holds pay back, which can be put right. */
+    private static long firstLengthMs(long foundedMs, Moment now) {
+        return LongStream.of(now.ledgerMs() - foundedMs, now.operatorMs() - foundedMs)
+                .filter(ms -> ms >= -SLACK_MS)
+                .map(ms -> Math.max(0, ms))
+                .min()
+                .orElseThrow(() -> unclear("the calendars read a time before the cluster was made"));
+    }
+
+    private static long lengthMs(Moment began, Moment now) {
+        long byLedger = now.ledgerMs() - began.ledgerMs();
+        long byOperator = began.operatorMs() == 0 ? byLedger : now.operatorMs() - began.operatorMs();
+        if (Math.abs(byLedger - byOperator) > SLACK_MS + Math.abs(byLedger) / DRIFT) {
+            throw unclear("the period has lasted " + byLedger / 1_000 + " s by the ledger's calendar, but "
+                    + byOperator / 1_000 + " s by those of the hosts that ran `close`");
+        }
+        if (byLedger < -SLACK_MS) {
+            throw unclear("the ledger's calendar reads " + -byLedger / 1_000 + " s less than at the last close");
+        }
+        return Math.max(0, byLedger);
+    }
+
+    private static BadInput unclear(String why) {
+        return new BadInput(
+                why + ", and the ceiling needs the period's length: correct the calendar, or give --length-s");
     }
 }

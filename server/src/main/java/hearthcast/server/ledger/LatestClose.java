@@ -98,7 +98,7 @@ final class LatestClose {
                 int period = periods(group).find(name);
                 parts.put(group, scratch.resolve("group-" + group));
                 try (OutputStream out = Files.newOutputStream(parts.get(group))) {
-                    BalanceStream.writePeriod(chunks -> forEachChunk(group, chunks), periods(group), period, out);
+                    BalanceStream.writePeriod(chunks -> forEachChunk(group, chunks), groups.get(group), period, out);
                 }
             }
             return parts;

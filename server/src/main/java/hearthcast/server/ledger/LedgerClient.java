@@ -6,6 +6,7 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.ledger.GroupStanding;
+import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
@@ -116,14 +117,20 @@ public final class LedgerClient implements AutoCloseable {
         return IntStream.range(0, groups.size()).boxed().toList();
     }
 
+    /** The first group's calendar stands for the ledger's. */
+    Moment now() throws IOException {
+        return new Moment(groups.getFirst().calendarMs(), System.currentTimeMillis());
+    }
+
     Periods periods(int group) throws IOException {
         return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class));
     }
 
     /** Does nothing unless the group has closed exactly {@code after} periods. */
-    void closePeriod(int group, String name, int spannedGroups, long ceilingBytes, int after) throws IOException {
+    void closePeriod(int group, String name, Moment at, int spannedGroups, long ceilingBytes, int after)
+            throws IOException {
         String path = LedgerRoutes.CLOSE + "?period=" + name + "&groups=" + spannedGroups + "&ceiling=" + ceilingBytes
-                + "&after=" + after;
+                + "&at=" + at.ledgerMs() + "&operator-at=" + at.operatorMs() + "&after=" + after;
         groups.get(group).call(leader -> admin.send(leader, "POST", path, new byte[0]));
     }
 

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -84,6 +86,21 @@ final class LedgerGroup {
                         .warn("{} takes no snapshot: {}", replica.name(), e.getMessage());
             }
         }
+    }
+
+    /** The calendar of most replicas, so that one wrong host decides nothing. This host's breaks a tie. */
+    long calendarMs() throws IOException {
+        return callUpgraded(_ -> {
+            List<Long> leads = reports().stream()
+                    .flatMap(Optional::stream)
+                    .map(ReplicaReport::aheadMs)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (leads.size() % 2 == 0) {
+                leads.add(0L);
+            }
+            Collections.sort(leads);
+            return System.currentTimeMillis() + leads.get(leads.size() / 2);
+        });
     }
 
     OptionalInt leader() {
@@ -171,8 +188,9 @@ final class LedgerGroup {
                         + number + OUTDATED);
             }
             if (report.format() < leastFormat) {
-                throw new BadInput("ledger group " + number
-                        + " has a replica of an earlier release: stop all three, and run `hearthcast migrate`");
+                throw new BadInput(
+                        "ledger group " + number
+                                + " has a replica of an earlier release: stop all three, and start them with this one, after `hearthcast migrate` if they ask for it");
             }
             inForce = Math.max(inForce, report.groups());
         }

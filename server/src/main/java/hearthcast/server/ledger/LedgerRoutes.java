@@ -33,9 +33,9 @@ final class LedgerRoutes {
     static final String EXPORT = "/ledger/v2/export";
     static final String PERIODS = "/ledger/v2/periods";
     static final String STANDING = "/ledger/v4/standing";
-    static final String CLOSE = "/ledger/v5/close";
+    static final String CLOSE = "/ledger/v6/close";
     static final String ADOPT = "/ledger/v5/adopt";
-    static final String SETTLE = "/ledger/v4/settle";
+    static final String SETTLE = "/ledger/v6/settle";
     static final String ROLL_BACK = "/ledger/v5/roll-back";
     static final String BACKUP = "/ledger/v1/backup";
     static final String SNAPSHOT = "/ledger/v1/snapshot";
@@ -86,7 +86,7 @@ final class LedgerRoutes {
 
     private AdminReply report() {
         return AdminReply.json(
-                new ReplicaReport(replica.health(), group, groups.getAsInt(), LedgerEntry.VERSION).toJson());
+                new ReplicaReport(replica.health(), group, groups.getAsInt(), LedgerEntry.VERSION, 0).toJson());
     }
 
     private AdminReply balance(AdminRequest request) throws IOException {
@@ -106,7 +106,7 @@ final class LedgerRoutes {
             }
             Periods periods = view.preamble().periods();
             int period = kept(periods, name);
-            return stream(view, out -> BalanceStream.writePeriod(view, periods, period, out));
+            return stream(view, out -> BalanceStream.writePeriod(view, view.preamble(), period, out));
         } catch (BadInput e) {
             view.release();
             throw e;
@@ -131,8 +131,8 @@ final class LedgerRoutes {
         String name = checkedName(request.query("period"));
         int groups = Math.toIntExact(request.number("groups"));
         int after = Math.toIntExact(request.number("after"));
-        Periods.Closed period = new Periods.Closed(name, System.currentTimeMillis(), groups, request.number("ceiling"));
-        GroupStanding now = commit(LedgerEntry.closing(period, after));
+        Periods.Closed period = new Periods.Closed(name, request.number("at"), groups, request.number("ceiling"));
+        GroupStanding now = commit(LedgerEntry.closing(period, request.number("operator-at"), after));
         if (!now.periods().knows(name) && now.periods().open() == Periods.MAX_CLOSED) {
             throw new BadInput("the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
         }

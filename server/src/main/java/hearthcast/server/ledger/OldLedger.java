@@ -61,7 +61,7 @@ public final class OldLedger implements StateMachine {
         }
         in.reset();
         version = AccountsFormat.readVersion(in);
-        if (version == AccountsFormat.VERSION) {
+        if (version >= AccountsFormat.OLDEST_VERSION) {
             throw new IOException("these accounts are current, and are stored as an earlier release's");
         }
         Periods periods = readPeriods(in);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -108,6 +109,16 @@ final class PayoutFiles {
                 .filter(name -> !periods.knows(name)
                         && Archive.PAYOUT.groups(file(name)).contains(group))
                 .toList();
+    }
+
+    /** Empty unless the period's file is here, and tells it. */
+    Optional<BalanceStream.Ending> ending(String name, int group) {
+        if (!has(name)
+                || !Archive.PAYOUT.isStamped(cluster, file(name))
+                || !Archive.PAYOUT.verify(file(name)).contains(group)) {
+            return Optional.empty();
+        }
+        return Archive.PAYOUT.read(file(name), group, BalanceStream::readEnding);
     }
 
     void requireWritable() throws IOException {

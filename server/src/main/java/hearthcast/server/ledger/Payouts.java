@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.GroupStanding;
+import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import java.io.IOException;
 import java.util.List;
@@ -46,9 +47,15 @@ public final class Payouts {
                     throw new BadInput("a period's name differs from " + name
                             + " only in case, and some disks would give the two one file");
                 }
-                long ceilingBytes = ceiling.bytes(groups.getFirst(), foundedMs, System.currentTimeMillis());
+                Moment now = ledger.now();
+                long ceilingBytes = ceiling.bytes(groups.getFirst().began(), foundedMs, now);
                 ledger.closePeriod(
-                        0, name, groups.size(), ceilingBytes, groups.getFirst().open());
+                        0,
+                        name,
+                        now,
+                        groups.size(),
+                        ceilingBytes,
+                        groups.getFirst().open());
             }
         });
         if (!files.has(name)) {
@@ -118,8 +125,9 @@ public final class Payouts {
                 ledger.closePeriod(
                         group,
                         name,
+                        new Moment(spans.closed(name).atMs(), 0),
                         spans.span(name),
-                        spans.ceilingBytes(name),
+                        spans.closed(name).ceilingBytes(),
                         spans.groups().get(group).open());
             }
             if (!unclosed.isEmpty()) {

@@ -18,10 +18,10 @@ record PeriodSpans(List<Periods> groups) {
         return period < 0 ? 0 : first.closed().get(period).groups();
     }
 
-    /** That of a period which the first group has closed. */
-    long ceilingBytes(String name) {
+    /** A period which the first group has closed. */
+    Periods.Closed closed(String name) {
         Periods first = groups.getFirst();
-        return first.closed().get(first.find(name)).ceilingBytes();
+        return first.closed().get(first.find(name));
     }
 
     /** The closed periods that any group still holds, oldest first. */

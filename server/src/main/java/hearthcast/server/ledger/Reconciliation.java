@@ -5,15 +5,19 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Ancestry;
 import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.GroupStanding;
+import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Settlement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Tells groups of the periods that were closed after their backups. Credit counts as paid only on the evidence of the
@@ -174,12 +178,22 @@ public final class Reconciliation {
             throw new BadInput(TWICE_RESTORED);
         }
 
+        if (!word.acceptsLoss() && ours.basis().unchecked().isEmpty()) {
+            requirePaid(
+                    group,
+                    unproven,
+                    () -> adopts
+                            ? latest.history(group)
+                            : groups.get(group).basis().history());
+        }
+        Moment ended = lastEnd(group, ours, unproven, hasEvidence ? latest.periods(group) : Periods.NONE);
         Settlement told = new Settlement(
                 adopts ? proven : List.of(),
                 adopts ? adopt(group, latest) : Ancestry.EMPTY,
                 said,
                 word.carried(),
-                word.acceptsReplays());
+                word.acceptsReplays(),
+                ended);
         Periods after = ledger.settle(group, told).periods();
         if (after.inDoubt() || !news.stream().allMatch(after::knows)) {
             throw new IOException(
@@ -187,6 +201,38 @@ public final class Reconciliation {
                             + " ran out of room for notes meanwhile, or has taken a later close; run this again, from the folder of the last close");
         }
         return news;
+    }
+
+    /** These periods are about to count as having paid all that is open. That takes one that followed from it. */
+    private void requirePaid(int group, List<String> names, Supplier<Ancestry> ours) {
+        boolean mayHavePaid = names.isEmpty()
+                || names.stream()
+                        .map(name -> files.ending(name, group))
+                        .anyMatch(end ->
+                                end.isEmpty() || ours.get().isWithin(end.get().history()));
+        if (!mayHavePaid) {
+            throw new BadInput(files.file(names.getLast())
+                    + " was closed after the restore of another backup, and did not pay all that ledger group "
+                    + group + " holds open: restore that close's " + files.backup()
+                    + " if you have it, or run `hearthcast ledger reconcile --paid "
+                    + names.getLast() + " --accept-loss`, which gives up what only this backup held");
+        }
+    }
+
+    /**
+     * When the last of the periods that a group is told of ended. If no file says, the open period is taken to begin now, since it
+     * keeps only credit that was given after the restore.
+     */
+    private Moment lastEnd(int group, GroupStanding ours, List<String> unproven, Periods shown) throws IOException {
+        List<Moment> ends = new ArrayList<>(List.of(shown.began()));
+        if (!ours.basis().unchecked().stream().allMatch(shown::knows)) {
+            ends.add(ours.periods().began());
+        }
+        for (String name : unproven) {
+            Optional<BalanceStream.Ending> saved = files.ending(name, group);
+            ends.add(saved.isPresent() ? saved.get().at() : ledger.now());
+        }
+        return Collections.max(ends, Comparator.comparingLong(Moment::ledgerMs));
     }
 
     static String otherHistory(LatestClose latest) {

@@ -15,9 +15,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.zip.ZipInputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -80,15 +82,36 @@ class SharedAccountsTest {
     }
 
     @Test
+    void logsOfThePreviousReleaseReachTheStateThatItDid() throws IOException {
+        int logs = 0;
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("logs-0.5.0.zip"))) {
+            for (; zip.getNextEntry() != null; logs++) {
+                // In hexadecimal: a snapshot, random entries of every kind, and the snapshot that 0.5.0 made of them.
+                List<byte[]> parts = new String(zip.readAllBytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .map(HexFormat.of()::parseHex)
+                        .toList();
+                accounts.restore(new ByteArrayInputStream(parts.getLast()));
+                byte[] expected = bytes(accounts.capture());
+
+                accounts.restore(new ByteArrayInputStream(parts.getFirst()));
+                parts.subList(1, parts.size() - 1).forEach(entry -> accounts.apply(ByteBuffer.wrap(entry)));
+                assertThat(bytes(accounts.capture())).isEqualTo(expected);
+            }
+        }
+        assertThat(logs).isEqualTo(8);
+    }
+
+    @Test
     void aSnapshotOfAnotherVersionOrCutShortIsRefused() throws IOException {
         accounts.apply(ByteBuffer.wrap(HexFormat.of().parseHex(ENTRY)));
         byte[] snapshot = bytes(accounts.capture());
         byte[] cut = Arrays.copyOf(snapshot, snapshot.length - 1);
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(cut)))
                 .isInstanceOf(IOException.class);
-        snapshot[7] = 6;
+        snapshot[7] = 7;
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(snapshot)))
-                .hasMessageContaining("version 6");
+                .hasMessageContaining("version 7");
     }
 
     @Test

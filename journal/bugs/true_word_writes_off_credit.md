@@ -1,0 +1,14 @@
+# A true `--paid` wrote off credit that the period had not paid
+
+Found by a model tester who tried the known limits on real processes.
+
+**How it showed.** Monday's backup was restored and a period closed. Tuesday's was then restored, without `latest.backup`. After `reconcile --paid` the periods paid 1,000,825 of 2,100,825 bytes.
+
+**Cause.** Only `latest.backup` said in which history a close lay. Of a period's own file, only the name was used.
+
+**Fix.** That file now ends with the time of the close and the accounts' `Ancestry`. Unless one of the named periods may follow from the backup, `reconcile` asks for `--accept-loss`.
+Comparing the rows with the open credit was not taken: a box that earned enough after the first restore would hide the loss.
+
+**Left.** For a period with no file, or one that 0.5.0 saved, there is only the operator's word.
+
+**Test.** `LedgerRestoreTest.aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked`.
