@@ -18,6 +18,7 @@ import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
+import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.Charset;
@@ -484,6 +485,23 @@ class SourceBytesTest extends PackageStage {
         assertThat(Initialization.stretches(title, 2, cluster.stored::get))
                 .map(one -> one.segments().size())
                 .containsExactly(2, 1, 1);
+    }
+
+    @Test
+    void twoTopPlaylistsAreOneLadderOnlyIfTheyShareARung() throws Exception {
+        List<String> tops = new ArrayList<>();
+        for (List<Integer> rungs : List.of(List.of(400, 40), List.of(403, 43), List.of(800, 400))) {
+            StringBuilder top = new StringBuilder("#EXTM3U\n");
+            for (int kbps : rungs) {
+                write(kbps + ".ts", "video " + kbps);
+                write(kbps + ".m3u8", playlist("", kbps + ".ts"));
+                top.append("#EXT-X-STREAM-INF:BANDWIDTH=%1$d000\n%1$d.m3u8\n".formatted(kbps));
+            }
+            tops.add(write("top" + tops.size() + ".m3u8", top.toString()).toString());
+        }
+        Title title = publish(new Edition(new Input(tops, SourceAccess.NONE)));
+
+        assertThat(title.tracks().subList(2, 7)).map(Track::lower).containsExactly(3, Track.NONE, 5, Track.NONE, 2);
     }
 
     @Test

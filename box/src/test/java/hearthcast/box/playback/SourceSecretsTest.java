@@ -372,6 +372,14 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
+    void aPublicSourcesKeyIsLeftWithoutThePackagesParameters() throws Exception {
+        serve(playlist(key("k.key?id=7&t=" + TOKEN), "a.ts?t=" + TOKEN));
+        publish(new Edition(input("/film/v.m3u8?t=" + TOKEN, Keys.LOCAL_FILES, Set.of(Flag.PUBLIC_URLS))));
+
+        assertThat(whatHomesGet()).contains(cdn.url("/film/k.key?id=7") + "\"").doesNotContain(TOKEN);
+    }
+
+    @Test
     void aQuerysTimesAndShortValuesAreNoCredentials() throws Exception {
         String tags = "#EXT-X-DATERANGE:ID=\"french-1700000000000\",START-DATE=\"2027-01-08T13:00:00Z\"\n";
         serve(playlist(tags, "a.ts"));

@@ -369,6 +369,7 @@ public final class Edition {
 
     /** @param shares whether a rendition needs no track if another manifest's has its segments */
     private void addRenditions(Presentation presentation, boolean shares) {
+        Map<String, String> joined = joinedLadders(presentation);
         for (Rendition rendition : presentation.renditions()) {
             List<Segment> listed = new ArrayList<>(rendition.segments());
             listed.removeIf(one -> rendition.spares().contains(one) && isThere(one) && !isTail(one, rendition));
@@ -393,10 +394,33 @@ public final class Edition {
             if (inStep) {
                 numbered.add(track);
             }
-            if (rendition.grade() != null && segments[track] > 0) {
-                grades.put(track, rendition.grade());
+            Grade grade = rendition.grade();
+            if (grade != null && segments[track] > 0) {
+                grades.put(track, new Grade(grade.kbps(), joined.getOrDefault(grade.ladder(), grade.ladder())));
             }
         }
+    }
+
+    /** Each top manifest has its own ladders, as it may be of another version. One that shares a rung is the earlier one. */
+    private Map<String, String> joinedLadders(Presentation presentation) {
+        Map<List<String>, String> earlier = new HashMap<>();
+        grades.forEach((track, grade) ->
+                earlier.put(placesOf(renditions.get(track - TrackLayout.FIRST_MEDIA_TRACK)), grade.ladder()));
+        Map<String, String> joined = new HashMap<>();
+        for (Rendition rendition : presentation.renditions()) {
+            String ladder = earlier.get(placesOf(rendition));
+            if (rendition.grade() != null && ladder != null && !joined.containsValue(ladder)) {
+                joined.put(rendition.grade().ladder(), ladder);
+            }
+        }
+        return joined;
+    }
+
+    private static List<String> placesOf(Rendition rendition) {
+        return rendition.segments().stream()
+                .flatMap(one -> Stream.ofNullable(one.reference()))
+                .map(file -> file.offset() + " " + file.path())
+                .toList();
     }
 
     /** Sound often runs a moment past the length that an MPD gives, and that little last file is part of it. */

@@ -1,8 +1,12 @@
 package hearthcast.server.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hearthcast.BadInput;
 import hearthcast.server.csv.CsvFile;
+import hearthcast.server.format.Format;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,10 +74,23 @@ public final class Library {
     }
 
     static List<Path> manifestsIn(Path folder) {
-        return list(folder).stream()
-                .filter(file ->
-                        String.valueOf(file.getFileName()).matches("(?is).*\\.(m3u8|mpd)") && Files.isRegularFile(file))
-                .toList();
+        return list(folder).stream().filter(file -> isManifest(file)).toList();
+    }
+
+    /** RFC 8216 allows .m3u too, but so does every music player's list of files. */
+    private static boolean isManifest(Path file) {
+        String name = String.valueOf(file.getFileName());
+        if (!name.matches("(?is).*\\.(m3u8?|mpd)") || !Files.isRegularFile(file)) {
+            return false;
+        }
+        if (!name.matches("(?is).*\\.m3u")) {
+            return true;
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            return new String(in.readNBytes(Format.MAX_HEAD_BYTES), UTF_8).contains("#EXT-X-");
+        } catch (IOException _) {
+            return true; // Publishing it says what is wrong.
+        }
     }
 
     /**
@@ -102,7 +119,7 @@ public final class Library {
             boolean isUnused = !manifests.isEmpty() && manifests.stream().noneMatch(used::contains);
             if ((isUnused && unread == null)
                     || links.tops().stream().anyMatch(top -> !used.contains(top) && links.hasRenditions(top))) {
-                addFolder(name, links.tops());
+                addFolder(name, links);
                 usedBelow.addAll(links.listed());
                 unreadBelow = links.unreadTop().orElse(unread);
             } else if (isUnused) {
@@ -118,10 +135,11 @@ public final class Library {
         }
     }
 
-    /** HLS comes first, and a usual name before another. */
-    private void addFolder(String name, List<Path> tops) {
-        List<String> sorted = tops.stream()
-                .sorted(Comparator.comparing((Path top) -> isMpdName(top.toString()))
+    /** Key frames come last, HLS first, and a usual name before another. */
+    private void addFolder(String name, ManifestLinks links) {
+        List<String> sorted = links.tops().stream()
+                .sorted(Comparator.comparing(links::hasOnlyKeyFrames)
+                        .thenComparing(top -> isMpdName(top.toString()))
                         .thenComparing(top -> !USUAL_NAMES.contains(stem(top))))
                 .map(Path::toString)
                 .toList();
@@ -139,10 +157,11 @@ public final class Library {
         }
     }
 
-    /** Without hidden files, such as those that macOS leaves beside each real one. */
+    /** Without hidden files, such as those that macOS leaves beside each real one. A title may begin with three dots. */
     private static List<Path> list(Path folder) {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> !String.valueOf(file.getFileName()).matches("(?s)\\..*|__MACOSX|lost\\+found"))
+            return files.filter(file ->
+                            !String.valueOf(file.getFileName()).matches("(?s)\\.(?!\\.\\.).*|__MACOSX|lost\\+found"))
                     .sorted()
                     .toList();
         } catch (IOException e) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ManifestLinks {
     private final Map<Path, Set<Path>> reached = new LinkedHashMap<>();
     private final Set<Path> unreadable = new HashSet<>();
+    private final Set<Path> ofKeyFrames = new HashSet<>();
     private final boolean countsAds;
 
     /** @param countsAds whether an interstitial counts, or only renditions do */
@@ -43,6 +44,10 @@ final class ManifestLinks {
                 || !reached.getOrDefault(top, Set.of()).isEmpty();
     }
 
+    boolean hasOnlyKeyFrames(Path top) {
+        return ofKeyFrames.contains(top);
+    }
+
     Set<Path> listed() {
         return reached.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
     }
@@ -57,7 +62,11 @@ final class ManifestLinks {
         Set<Path> found = new HashSet<>();
         try {
             PackageFiles files = new PackageFiles(Input.of(manifest), false);
-            follow(files, new PackageFolder(manifest, false), files.tops().getFirst(), Map.of(), paths);
+            Playlist top = follow(
+                    files, new PackageFolder(manifest, false), files.tops().getFirst(), Map.of(), paths);
+            if (top != null && (top.has("EXT-X-I-FRAMES-ONLY") || top.has("EXT-X-IMAGES-ONLY"))) {
+                ofKeyFrames.add(manifest);
+            }
             paths.forEach(path -> found.add(manifest.resolveSibling(path)));
         } catch (BadInput | InvalidPathException _) {
             unreadable.add(manifest);
@@ -65,11 +74,12 @@ final class ManifestLinks {
         return found;
     }
 
-    private void follow(
+    /** Returns the playlist, or null for an MPD. */
+    private @Nullable Playlist follow(
             PackageFiles files, PackageFolder folder, Reference file, Map<String, String> imports, Set<String> paths) {
         Content content = files.readManifest(file);
         if (Mpd.isMpd(file, content)) {
-            return;
+            return null;
         }
         Playlist playlist = PlaylistReader.read(
                 new Lenient(folder, file.path()), file.path(), new String(content.bytes(), UTF_8), imports);
@@ -86,6 +96,7 @@ final class ManifestLinks {
                 }
             }
         }
+        return playlist;
     }
 
     /** Gives an empty path to all but the playlists in the folder. */

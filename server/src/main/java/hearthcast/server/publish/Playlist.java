@@ -114,8 +114,9 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
                 .flatMap(item -> Stream.ofNullable(item.described()))
                 .map(tag -> Grade.of(
                         PlaylistReader.wholeNumber(tag.attribute("BANDWIDTH")),
-                        "%s %s %b"
+                        "%s %s %s %b"
                                 .formatted(
+                                        path,
                                         Ladder.codecFamilies(tag.attribute("CODECS")),
                                         tag.attribute("VIDEO-RANGE"),
                                         tag.attribute("RESOLUTION") == null)))

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ public final class Preheat {
     private static final int COPIES = 2;
 
     private static final Duration POLL = Duration.ofMillis(200);
+
+    /** A scheduler that has restarted has no boxes until they have found it again. */
+    private static final Duration REJOINING = Duration.ofSeconds(30);
 
     private Preheat() {}
 
@@ -56,13 +60,22 @@ public final class Preheat {
         }
         try (SchedulerClient schedulers =
                 new SchedulerClient(cluster, listing.settings().spec())) {
+            Map<String, Long> mayHaveBoxesNs = new HashMap<>();
             for (int warm = 0; warm < titles.size(); ) {
                 int title = titles.get(warm);
                 Map<Server, TitleReport[]> answers = schedulers.explainTitleByScheduler(title);
                 List<TitleReport> reports =
                         answers.values().stream().flatMap(Arrays::stream).toList();
-                boolean isAllKept = listing.topology().regions().stream()
-                        .allMatch(region -> isAllKept(region, listing.catalog(), title, answers));
+                boolean isAllKept = true;
+                for (Region region : listing.topology().regions()) {
+                    Long lastNs = mayHaveBoxesNs.get(region.name());
+                    if (hasNoBoxes(region, answers)) {
+                        isAllKept &= lastNs == null || System.nanoTime() - lastNs > REJOINING.toNanos();
+                    } else {
+                        mayHaveBoxesNs.put(region.name(), System.nanoTime());
+                    }
+                    isAllKept &= isAllKept(region, listing.catalog(), title, answers);
+                }
                 List<TitleReport> shards =
                         reports.stream().filter(shard -> shard.boxes() > 0).toList();
                 if (!shards.isEmpty() && isAllKept && shards.stream().allMatch(Preheat::isWarm)) {
@@ -87,7 +100,7 @@ public final class Preheat {
         }
     }
 
-    /** Two shards keep each shelf, and one of them must have boxes. A region without any is left out. */
+    /** Two shards keep each shelf, and one of them must have boxes. A region is left out if all its shards say that they have none. */
     static boolean isAllKept(Region region, Catalog catalog, int title, Map<Server, TitleReport[]> answers) {
         List<Integer> withBoxes = new ArrayList<>();
         answers.forEach((scheduler, shards) -> {
@@ -100,10 +113,19 @@ public final class Preheat {
                 }
             }
         });
-        return withBoxes.isEmpty()
+        return hasNoBoxes(region, answers)
                 || IntStream.range(Shelf.firstOf(title), Shelf.firstOf(title) + Shelf.STRIPES)
                         .filter(shelf -> (Shelf.cells(shelf, catalog) & Shelf.titleCells(title)) != 0)
                         .allMatch(shelf -> withBoxes.stream().anyMatch(place -> region.keeps(shelf, place)));
+    }
+
+    private static boolean hasNoBoxes(Region region, Map<Server, TitleReport[]> answers) {
+        return answers.entrySet().stream()
+                        .filter(answer -> answer.getKey().region().equals(region.name()))
+                        .flatMap(answer -> Arrays.stream(answer.getValue()))
+                        .filter(shard -> shard.boxes() == 0)
+                        .count()
+                >= region.shards().size();
     }
 
     private static int percentHeld(List<TitleReport> shards) {

@@ -219,7 +219,9 @@ final class Representation {
         if (!type().equals(hasVideo ? "video" : "audio") || Xml.attribute(described, "maxPlayoutRate") != null) {
             return null;
         }
-        return Grade.of(bandwidth(), "set " + set + " " + Ladder.codecFamilies(Xml.attribute(described, "codecs")));
+        return Grade.of(
+                bandwidth(),
+                mpd.path() + " set " + set + " " + Ladder.codecFamilies(Xml.attribute(described, "codecs")));
     }
 
     long timescale() {

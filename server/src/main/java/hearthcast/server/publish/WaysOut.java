@@ -127,7 +127,9 @@ final class WaysOut {
     /** A key or licence server would deny a player whose link has lost a part, so that is never done unasked. */
     private String shortened(String link, boolean isPlain) {
         if (web == null || link.regionMatches(true, 0, "data:", 0, 5)) {
-            return keys == Keys.LOCAL_FILES ? without(link, tokens::areIn) : link;
+            return keys == Keys.LOCAL_FILES && locator.mayFetch()
+                    ? without(link, pair -> isCarried(pair) || tokens.areIn(pair))
+                    : link;
         }
         String left = keys == Keys.LOCAL_FILES ? without(link, this::isCarried) : link;
         if (isNamed(link) && left.equals(without(left, this::isCarried))) {

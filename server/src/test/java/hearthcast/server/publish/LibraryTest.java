@@ -113,6 +113,24 @@ class LibraryTest {
         assertThat(Library.read(folder, _ -> {})).containsOnlyKeys("mobile", "film", "show");
     }
 
+    @Test
+    void aPlaylistOfKeyFramesIsNeverTheEntry() throws IOException {
+        String frames = write("film/iframe_index.m3u8", MEDIA + "#EXT-X-I-FRAMES-ONLY\n");
+        String film = write("film/prog_index.m3u8", MEDIA);
+
+        assertThat(Library.read(folder, _ -> {})).containsExactly(entry("film", List.of(film, frames)));
+    }
+
+    @Test
+    void aPlaylistMayEndInM3uAndAFolderBeginWithThreeDots() throws IOException {
+        write("film/index.m3u", MEDIA + "#EXT-X-ENDLIST\n");
+        write("music/songs.m3u", "#EXTM3U\nsong.mp3\n");
+        write("...And Justice/index.m3u8", MEDIA);
+        write(".trash/index.m3u8", MEDIA);
+
+        assertThat(Library.read(folder, _ -> {})).containsOnlyKeys("film", "...And Justice");
+    }
+
     private String write(String path, String text) throws IOException {
         Files.createDirectories(folder.resolve(path).getParent());
         return Files.writeString(folder.resolve(path), text).toString();

@@ -31,6 +31,12 @@ class PreheatTest {
         assertThat(isAllKept(0, 0, 0, 0)).isTrue();
     }
 
+    @Test
+    void aSilentRegionIsNot() {
+        assertThat(isAllKept()).isFalse();
+        assertThat(isAllKept(0, 0, 0)).isFalse();
+    }
+
     private boolean isAllKept(int... boxes) {
         Map<Server, TitleReport[]> answers = new HashMap<>();
         for (int index = 0; index < boxes.length; index++) {
