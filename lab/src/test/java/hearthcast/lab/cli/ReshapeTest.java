@@ -197,6 +197,37 @@ class ReshapeTest {
     }
 
     @Test
+    void aReplicaThatStillDialsAMovedPeerNeedsARestart() throws Exception {
+        ClusterSpec was = dir.spec();
+        TestCluster.Follower missed = running.add(cluster.follow(was.ledgers().getLast()));
+        ClusterSpec other = TestCluster.builder().build();
+
+        cluster.control()
+                .apply(new ClusterSpec(
+                        was.capBytesPerS(),
+                        was.regions(),
+                        was.origins(),
+                        List.of(
+                                other.ledgers().getFirst(),
+                                was.ledgers().get(1),
+                                was.ledgers().get(2)),
+                        List.of(
+                                other.controls().getFirst(),
+                                was.controls().get(1),
+                                was.controls().get(2))));
+
+        TestCluster.eventually(
+                "the ledger says so", () -> missed.admin().status().sum("directory_needs_restart") == 1);
+        try (AdminClient admin = AdminClient.operator(dir)) {
+            TestCluster.eventually(
+                    "control says so",
+                    () -> admin.get(was.controls().getLast(), "/status", ServerStatus.class)
+                                    .sum("directory_needs_restart")
+                            == 1);
+        }
+    }
+
+    @Test
     void aSchedulerIsDrainedOnlyWhileAnotherCanTakeOver() throws IOException {
         List<Server> schedulers = dir.spec().regions().getFirst().schedulers();
         running.add(cluster.follow(schedulers.getFirst()));

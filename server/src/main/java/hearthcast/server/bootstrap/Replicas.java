@@ -55,6 +55,18 @@ public final class Replicas {
                 : spec.ledgerGroup(replica.index() / ClusterSpec.REPLICAS);
     }
 
+    /** Whether a replica that was started with the one file dials its peers elsewhere than the other lists them. */
+    public static boolean havePeersMoved(Server replica, ClusterSpec started, ClusterSpec listed) {
+        return !raftAddresses(started, replica).equals(raftAddresses(listed, replica));
+    }
+
+    private static List<String> raftAddresses(ClusterSpec spec, Server replica) {
+        return spec.servers().stream()
+                .filter(each -> each.role() == replica.role() && group(each).equals(group(replica)))
+                .map(each -> each.host() + ":" + each.raftPort())
+                .toList();
+    }
+
     /** Whether a replica answers at its address. One that refuses the caller's token or certificate has answered too. */
     public static boolean isAnyRunning(ClusterDir cluster, List<Server> replicas) {
         try (AdminClient client = AdminClient.onlooker(cluster)) {

@@ -21,6 +21,7 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
+import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -156,6 +157,17 @@ public final class ControlServer implements AutoCloseable {
         admin.metrics().gauge("directory_version", "The version of the directory in use.", () -> {
             Listing now = listing;
             return now == null ? 0 : (double) now.version();
+        });
+        ClusterSpec started = cluster.spec();
+        admin.metrics().gauge(DirectorySync.NEEDS_RESTART, "1 if its group's addresses are not as listed.", () -> {
+            Listing now = listing;
+            return now != null
+                            && Replicas.havePeersMoved(
+                                    started.controls().getFirst(),
+                                    started,
+                                    now.settings().spec())
+                    ? 1
+                    : 0;
         });
         admin.metrics().gauge("control_titles", "Titles published.", () -> {
             Listing now = listing;

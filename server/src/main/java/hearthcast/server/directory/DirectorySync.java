@@ -548,7 +548,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                                 && now.settings().spec().regionNames().indexOf(me.region())
                                         == configured.regionNames().indexOf(me.region())
                                 && listed.hosts().equals(me.hosts())
-                                && listed.bind().equals(me.bind()))
+                                && listed.bind().equals(me.bind())
+                                && !(me.role().isReplicated()
+                                        && Replicas.havePeersMoved(
+                                                me, configured, now.settings().spec())))
                         .isEmpty();
     }
 

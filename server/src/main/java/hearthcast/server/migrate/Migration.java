@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -39,16 +41,21 @@ public record Migration(ClusterDir cluster, boolean acceptsReplays, Consumer<Str
 
     /** Migrates the groups whose data are in the cluster's folder. Returns whether there was anything to do. */
     public boolean ofFolder() throws IOException {
-        List<List<Server>> groups = new ArrayList<>();
+        Set<List<Server>> groups = new LinkedHashSet<>();
         for (Server server : cluster.spec().servers()) {
             if (server.role().isReplicated() && ReplicaFolder.isPending(cluster.dataDir(server))) {
                 groups.add(Replicas.members(cluster.spec(), server));
             }
         }
+        for (List<Server> group : List.copyOf(groups)) {
+            if (runsElsewhere(group)) {
+                groups.remove(group);
+            }
+        }
         try (Resources open = new Resources()) {
             // All are made before any is moved in, so that after a refusal the earlier release can still run them all.
             List<ReplicaFolder> prepared = new ArrayList<>();
-            for (List<Server> group : groups.stream().distinct().toList()) {
+            for (List<Server> group : groups) {
                 prepared.addAll(prepare(group, open));
             }
             for (ReplicaFolder folder : prepared) {
@@ -64,10 +71,11 @@ public record Migration(ClusterDir cluster, boolean acceptsReplays, Consumer<Str
             throw new BadInput(dataDir + " is no folder; give --data, or if its disk is lost, make it an empty one");
         }
         try (ReplicaFolder folder = new ReplicaFolder(cluster, me, dataDir)) {
-            Path allDone = folder.kept().resolve("group-migrated");
+            Path allDone = folder.kept().resolve(ReplicaFolder.ALL_DONE);
             try (Meeting meeting = new Meeting(cluster, me, folder, patience, report)) {
                 // One that is done shows itself all the same, to a host that was interrupted and has not seen that.
-                if (Files.exists(allDone) || (isCurrent(folder.history()) && !Files.exists(folder.kept()))) {
+                if ((Files.exists(allDone) && !folder.history().isEarlier())
+                        || (isCurrent(folder.history()) && !Files.exists(folder.kept()))) {
                     report.accept(me.name() + " needs no migration.");
                     return;
                 }
@@ -90,15 +98,29 @@ public record Migration(ClusterDir cluster, boolean acceptsReplays, Consumer<Str
         return new OldArchives(cluster, KEPT, acceptsReplays, report);
     }
 
+    /** Its folders here are then only what {@code init} made, to be copied to the hosts. */
+    private boolean runsElsewhere(List<Server> group) throws IOException {
+        if (!Replicas.isAnyRunning(cluster, group)) {
+            return false;
+        }
+        for (Server replica : group) {
+            Path dir = Replicas.dir(cluster.dataDir(replica));
+            if (new StoppedReplica(dir, ReplicaFolder.seatOf(cluster, replica))
+                    .history()
+                    .hasRun()) {
+                throw new BadInput(
+                        "a replica of " + Replicas.group(replica) + " is running; stop all three before migrating");
+            }
+        }
+        return true;
+    }
+
     private static boolean isCurrent(LogHistory history) {
         return !history.isEarlier() && !history.entries().isEmpty();
     }
 
     private List<ReplicaFolder> prepare(List<Server> group, Resources open) throws IOException {
         String name = Replicas.group(group.getFirst());
-        if (Replicas.isAnyRunning(cluster, group)) {
-            throw new BadInput("a replica of " + name + " is running; stop all three before migrating");
-        }
         List<ReplicaFolder> folders = new ArrayList<>();
         for (Server server : group) {
             folders.add(open.add(new ReplicaFolder(cluster, server, cluster.dataDir(server))));

@@ -20,6 +20,9 @@ import java.nio.file.Path;
  * complete. So after an interruption there is either the old folder, or a complete new one.
  */
 final class ReplicaFolder implements AutoCloseable {
+    /** A file in the old folder, made once all three replicas have been seen migrated. */
+    static final String ALL_DONE = "group-migrated";
+
     private final Resources locks = new Resources();
     private final StoppedReplica.Seat seat;
     private final Path dir;
@@ -29,8 +32,7 @@ final class ReplicaFolder implements AutoCloseable {
     private volatile StoppedReplica content;
 
     ReplicaFolder(ClusterDir cluster, Server server, Path dataDir) throws IOException {
-        seat = new StoppedReplica.Seat(
-                cluster.clusterId(), Replicas.group(server), server.index() % ClusterSpec.REPLICAS, server.name());
+        seat = seatOf(cluster, server);
         dir = Replicas.dir(dataDir);
         draft = sibling(".migrating");
         ready = sibling(".migrated");
@@ -56,6 +58,11 @@ final class ReplicaFolder implements AutoCloseable {
             locks.close();
             throw e;
         }
+    }
+
+    static StoppedReplica.Seat seatOf(ClusterDir cluster, Server server) {
+        return new StoppedReplica.Seat(
+                cluster.clusterId(), Replicas.group(server), server.index() % ClusterSpec.REPLICAS, server.name());
     }
 
     /** Whether {@code migrate} has anything to do here. It reads little. */
@@ -103,6 +110,7 @@ final class ReplicaFolder implements AutoCloseable {
 
     void commit() throws IOException {
         Replica.makePrivate(dir);
+        Files.deleteIfExists(dir.resolve(ALL_DONE));
         if (Files.exists(kept)) {
             DurableFiles.rename(kept, sibling(Migration.KEPT + "-" + System.currentTimeMillis()));
         }

@@ -14,6 +14,7 @@ import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.ledger.Balance;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
@@ -140,6 +141,39 @@ class MigrationTest {
 
         assertThat(snapshots()).allSatisfy(snapshot -> assertThat(snapshot).hasBinaryContent(expected));
         migration.ofReplica(ledger(0), dir.dataDir(ledger(0)), Duration.ZERO);
+    }
+
+    @Test
+    void foldersThatWereCopiedBackAreMigratedAgain() throws Exception {
+        onEachHost();
+        for (int index = 0; index < 3; index++) {
+            Path kept = beside(index, Migration.KEPT);
+            DurableFiles.deleteTree(replica(index));
+            try (Stream<Path> files = Files.walk(kept)) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, replica(index).resolve(kept.relativize(file)));
+                }
+            }
+        }
+
+        onEachHost();
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(ReplicaFolder.isPending(dir.dataDir(ledger(index)))).isFalse();
+        }
+    }
+
+    @Test
+    void dataAsInitLeftItIsPassedOverWhileItsGroupRunsOnOtherHosts() throws IOException {
+        try (AdminServer _ = AdminServer.start(dir, ledger(0))) {
+            assertThatThrownBy(migration::ofFolder).hasMessageContaining("is running");
+            for (int index = 0; index < 3; index++) {
+                DurableFiles.deleteTree(replica(index).resolve("log"));
+            }
+
+            migration.ofFolder();
+        }
+        assertThat(dir.dataDir(ledger(0)).toFile().list()).containsExactly("replica");
     }
 
     @Test
