@@ -24,6 +24,9 @@ other origins of a large cluster.
 - Having uploads answer with their holders: the publisher has to ask later anyway, since disks are lost, and asking works with origins of 0.5.0. It costs up to a second when a cut begins.
 - Holding each live upload to two copies: one origin's outage would stop every channel.
 
+**A mistake on the way.** The first version counted every inherited segment that the index lists. But an overtaken publisher may trim a few more before it hears of the takeover, and
+an origin forgets trims when it restarts, so it would have stayed unhealthy for good. What has slid out of the earlier edition's own last index is now wanted only if another origin has it.
+
 **Costs.**
 
 - The keepers of a channel that has stopped without an end are unhealthy while a witness is silent, and that witness cannot be retired until it answers, if only from an empty disk.

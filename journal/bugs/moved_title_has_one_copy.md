@@ -14,4 +14,4 @@
 
 **What is left.** Nothing tells `apply` that a silent origin has newer links, as it may after `--one-copy`.
 
-**Test.** `OriginUploadsTest.newUrlsAreConfirmedOnlyOnceASecondOriginHasTakenThem` and `RecordingsTest.theOnlyOriginWithAnInPlaceTitlesNewUrlsIsNotRetired`.
+**Test.** `OriginUploadsTest.newUrlsAreConfirmedOnlyOnceASecondOriginHasTakenThem` and `RecordingsTest.theOnlyOriginWithAnInPlaceTitlesNewUrlsIsNotRetired`. A first test stopped the second origin, and passed without the fix: the bug needs one that answers with its old links.

@@ -8,4 +8,4 @@
 
 **Fix.** One class, `LiveRepair`, does both. A new keeper is unhealthy until it has all that an ended index lists, or is level with every origin. While every keeper in reach says that it lacks some of an edition, viewers' reads go to the other origins too. See [the design](../inventory.md), which has the costs.
 
-**Test.** `RecordingsTest.newKeepersDoNotVouchForEachOtherAndCannotAllBeRetired`.
+**Test.** `RecordingsTest.newKeepersDoNotVouchForEachOtherAndCannotAllBeRetired`, and for viewers `ManyOriginsTest.whatNoKeeperHasYetIsServedFromAnOriginThatKeptItBefore`.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,13 @@ record Inventory(boolean hasEnded, Set<Long> listed) {
             needed.addAll(inventory == null ? ofName : inventory.editions());
         }
         return needed;
+    }
+
+    /** The keys that had left its window, and that its publisher may have deleted. */
+    Predicate<Long> slidOut() {
+        Map<Integer, Long> oldest =
+                listed.stream().collect(Collectors.toMap(SegmentKey::rendition, key -> key, Math::min));
+        return key -> key < oldest.getOrDefault(SegmentKey.rendition(key), key);
     }
 
     Set<Integer> editions() {

@@ -269,12 +269,17 @@ final class LiveRepair implements Chores.Round {
         }
         lacking.removeAll(store.stock(id));
         lacking.removeIf(store::isTrimmed);
+        // An overtaken publisher goes on for a moment. Only the other origins can tell what it has deleted meanwhile.
+        boolean mayBeDeleted = !isCurrent
+                && !lacking.isEmpty()
+                && lacking.removeIf(Objects.requireNonNullElse(Inventory.at(store, id), Inventory.NONE)
+                        .slidOut());
         // No title is listed before it has an index. An edition inherits only at its start, so for an earlier one any
         // will do.
         return new Count(
                 idOf(lister),
                 newestIndex,
-                inventory != null && (inventory.hasEnded() || !isCurrent),
+                inventory != null && !mayBeDeleted && (inventory.hasEnded() || !isCurrent),
                 Math.max(lacking.size(), isCurrent && indexes.isEmpty() ? 1 : 0));
     }
 

@@ -107,11 +107,15 @@ final class SecondCopies implements AutoCloseable {
         return needed.size();
     }
 
+    /** First sends whatever the origins will take. */
     @Override
     public void close() {
         looker.interrupt();
-        look();
-        int alone = spool.keys().size();
+        int alone;
+        do {
+            alone = spool.keys().size();
+            look();
+        } while (spool.keys().size() < alone);
         if (alone > 0) {
             LOG.warn("{} live segments are not on two origins; start the others, which fetch them", alone);
         }

@@ -203,6 +203,20 @@ final class ChangingOrigins implements AutoCloseable {
         publisher.putUnlisted(segments);
     }
 
+    /** The publisher of an earlier edition has yet to hear of the takeover. Its window slides past all that it had, which it deletes. */
+    void slideOn(int overtaken) throws IOException {
+        int next = sequence + 1;
+        Piece piece = new Piece(0, 1_000, TrackLayout.FIRST_MEDIA_TRACK, next);
+        byte[] index = new TitleIndex("v.m3u8", Map.of(), Map.of("late.ts", List.of(piece)), List.of()).toBytes();
+        Signer signer = Signer.of(dir.manifestSigningKey());
+        try (OriginClient publisher = publisher()) {
+            publisher.putUnlisted(List.of(
+                    signer.sign(piece.key(overtaken), new byte[piece.length()]),
+                    signer.sign(SegmentKey.of(overtaken, TrackLayout.INDEX_TRACK, next), index)));
+            publisher.trim(overtaken, piece.track(), next);
+        }
+    }
+
     /** On how many disks the least copied part of the recording is. */
     long fewestCopies() {
         return Stream.concat(

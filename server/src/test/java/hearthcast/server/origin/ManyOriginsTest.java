@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
@@ -14,10 +16,12 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.directory.Keepers;
 import hearthcast.transport.media.SegmentCodec;
+import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +131,38 @@ class ManyOriginsTest {
         assertThatThrownBy(() -> publisher.putInTerm(List.of(cluster.sign(index(1))), 1))
                 .isInstanceOf(TermUnknown.class);
         eventually("a standby finds it lost", () -> publisher.newest(tv).isEmpty() && publisher.claim(tv) == null);
+    }
+
+    @Test
+    void whatNoKeeperHasYetIsServedFromAnOriginThatKeptItBefore() throws Exception {
+        Piece piece = new Piece(0, TwoOrigins.SEGMENT_BYTES, TrackLayout.FIRST_MEDIA_TRACK, 0);
+        long key = piece.key(tv);
+        for (Server keeper : keepers) {
+            Files.createFile(cluster.file(keeper.index(), key).getParent()); // It can store nothing of that track.
+        }
+        cluster.admin.send(
+                others.getFirst(), "PUT", OriginRoutes.COPIES, SegmentCodec.encode(List.of(cluster.sign(key))));
+        byte[] end = new TitleIndex("v.m3u8", Map.of(), Map.of("0.ts", List.of(piece)), List.of(), true, 0, Map.of())
+                .toBytes();
+        publisher.putInTerm(
+                List.of(Signer.of(cluster.dir.manifestSigningKey()).sign(index(5), end)), Integer.MAX_VALUE);
+        for (Server keeper : keepers) {
+            cluster.awaitProblem(keeper.index(), "1 missing or damaged");
+        }
+
+        double before = readThroughBytes();
+        eventually("a home has played it through another origin", () -> {
+            cluster.changeViewer();
+            return cluster.tryToPlay(key) != null && readThroughBytes() > before;
+        });
+    }
+
+    private static double readThroughBytes() throws IOException {
+        double bytes = 0;
+        for (Server origin : all) {
+            bytes += cluster.status(origin.index()).sum("origin_read_through_bytes");
+        }
+        return bytes;
     }
 
     @Test

@@ -92,6 +92,22 @@ class RecordingsTest {
     }
 
     @Test
+    void whatAnOvertakenPublisherHasTrimmedIsNotMissedAfterARestart() throws Exception {
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 1)) {
+            origins.takeOver();
+            int overtaken = origins.edition();
+            origins.takeOver();
+            origins.slideOn(overtaken);
+            origins.record(true);
+
+            origins.stop(0);
+            origins.start(0);
+
+            eventually("it is healthy", origins::areAllHealthy);
+        }
+    }
+
+    @Test
     void anOriginWithNothingOfARecordingSaysSo() throws Exception {
         try (ChangingOrigins origins = new ChangingOrigins(folder, 1)) {
             origins.takeOver();
