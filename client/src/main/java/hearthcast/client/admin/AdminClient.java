@@ -171,30 +171,35 @@ public final class AdminClient implements AutoCloseable {
         try {
             HttpResponse<T> response = attempt(uri, method, body, reader);
             boolean isOutdated = response.statusCode() == 401
-                    && (tokens != null ? tokens.onRefused(uri, shown) : trust != null && learnsMoreThan(known, trust));
+                    && (tokens != null
+                            ? tokens.onRefused(uri, shown)
+                            : trust != null && learnsMoreThan(known, trust, uri));
             return isOutdated ? attempt(uri, method, body, reader) : response;
         } catch (IOException e) {
-            if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust)) {
+            if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust, uri)) {
                 return attempt(uri, method, body, reader);
             }
             throw e;
         }
     }
 
-    private boolean learnsMoreThan(int known, TrustStore store) {
-        AdminClient anonymous = new AdminClient(http, null, null, ROTATIONS_TIMEOUT);
+    /** Rotations prove themselves, so the server that was called may give them too. The join file's schedulers may all have moved. */
+    private static boolean learnsMoreThan(int known, TrustStore store, URI called) {
         List<URI> sources = new ArrayList<>(store.sources());
         Collections.shuffle(sources);
-        for (URI source :
-                Hosts.everyAddress(sources.stream().limit(ROTATION_SOURCES).toList())) {
-            if (store.now().rotations().size() > known) {
-                break;
-            }
-            try {
-                Rotation[] all = anonymous.get(source, DEFAULT_MAX_BODY_BYTES, Rotation[].class);
-                store.learn(Stream.ofNullable(all).flatMap(Stream::of).toList());
-            } catch (IOException | BadInput | IllegalArgumentException unusable) {
-                // The next may do, and the caller hears of the first failure.
+        try (AdminClient anonymous = new AdminClient(new Connections(Tls.unchecked()), null, null, ROTATIONS_TIMEOUT)) {
+            for (URI source : Hosts.everyAddress(
+                    Stream.concat(sources.stream().limit(ROTATION_SOURCES), Stream.of(called.resolve(TrustStore.ROUTE)))
+                            .toList())) {
+                if (store.now().rotations().size() > known) {
+                    break;
+                }
+                try {
+                    Rotation[] all = anonymous.get(source, DEFAULT_MAX_BODY_BYTES, Rotation[].class);
+                    store.learn(Stream.ofNullable(all).flatMap(Stream::of).toList());
+                } catch (IOException | BadInput | IllegalArgumentException unusable) {
+                    // The next may do, and the caller hears of the first failure.
+                }
             }
         }
         return store.now().rotations().size() > known;

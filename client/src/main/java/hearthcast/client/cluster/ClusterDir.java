@@ -90,6 +90,15 @@ public final class ClusterDir {
         return spec;
     }
 
+    /** As the file is now, unless it cannot be used, as in the middle of an edit. */
+    public ClusterSpec specNow() {
+        try {
+            return ClusterFile.read(specFile());
+        } catch (BadInput _) {
+            return spec;
+        }
+    }
+
     public Path specFile() {
         return path.resolve(SPEC);
     }

@@ -19,7 +19,7 @@ import tools.jackson.core.JacksonException;
 
 /** A node's {@link Trust}, which only ever moves forward. A rotation proves itself, so it may come from anyone. Thread-safe. */
 public final class TrustStore {
-    /** The plain route on which schedulers give every rotation to a caller who can no longer check their certificate. */
+    /** The route on which servers give every rotation to a caller who can no longer check their certificate. */
     public static final String ROUTE = "/directory/rotations";
 
     private static final Logger LOG = LoggerFactory.getLogger(TrustStore.class);

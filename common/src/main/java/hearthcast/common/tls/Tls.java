@@ -59,6 +59,15 @@ public final class Tls {
         }
     }
 
+    /** Checks nothing and shows nothing, so it is worth no more than plain HTTP. Only for fetching what is public and signed. */
+    public static Tls unchecked() {
+        try {
+            return new Tls(showing(emptyStore()), new AnyServer());
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     public static Tls member(List<byte[]> authorities, byte[] certificate, byte[] pkcs8Key)
             throws GeneralSecurityException, IOException {
         return of(showing(certificate, pkcs8Key), authorities);

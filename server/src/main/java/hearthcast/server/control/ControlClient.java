@@ -66,13 +66,14 @@ public final class ControlClient implements AutoCloseable {
         T on(Server control) throws IOException;
     }
 
-    private final List<Server> controls;
+    private final ControlFinder finder;
+    private final int majority;
     private final Duration patience;
     private final AdminClient client;
     private final DirectoryFetcher fetcher;
     private final SecureRandom random = new SecureRandom();
     private final AtomicLong newestChange = new AtomicLong();
-    private volatile int leader;
+    private volatile @Nullable Server leader;
     private volatile @Nullable Listing known;
     private volatile @Nullable Key prepared;
 
@@ -86,10 +87,11 @@ public final class ControlClient implements AutoCloseable {
     }
 
     ControlClient(ClusterDir cluster, Duration patience, Duration callTimeout) {
-        this.controls = cluster.spec().controls();
+        this.majority = cluster.spec().controls().size() / 2 + 1;
         this.patience = patience;
         this.client = AdminClient.operator(cluster).withTimeout(callTimeout);
         this.fetcher = new DirectoryFetcher(client, cluster.trust());
+        this.finder = new ControlFinder(cluster, fetcher);
     }
 
     /** Refuses a name that {@link #commit} would refuse, before any work has been done for it. */
@@ -99,7 +101,7 @@ public final class ControlClient implements AutoCloseable {
 
     /** The replica that leads now, from one quick question to each. */
     public OptionalInt leader() {
-        return leaderAmong(controls);
+        return leaderAmong(finder.replicas());
     }
 
     private OptionalInt leaderAmong(List<Server> replicas) {
@@ -265,8 +267,9 @@ public final class ControlClient implements AutoCloseable {
         return change(stolen ? new Command.RetireEpochs() : new Command.RetireRoutinely());
     }
 
+    /** A caller that retires a manifest key must sign every title again, before and after. */
     public long rotate(Trust next) throws IOException {
-        return change(new Command.Rotate(next.rotations()));
+        return noted(send(new Command.Rotate(next.rotations()), "&" + ControlServer.SIGNS_ALL));
     }
 
     public long setEnrolmentToken(String token) throws IOException {
@@ -280,6 +283,7 @@ public final class ControlClient implements AutoCloseable {
             return fetcher.newest(control.adminUri(), known);
         });
         known = newest;
+        finder.learn(newest);
         return newest;
     }
 
@@ -380,8 +384,9 @@ public final class ControlClient implements AutoCloseable {
     private <T> T unlessReplaced(Call<T> call, Server replica) throws IOException {
         FutureTask<T> answer = new FutureTask<>(() -> call.on(replica));
         Thread.startVirtualThread(answer);
-        List<Server> others =
-                controls.stream().filter(other -> !other.equals(replica)).toList();
+        List<Server> others = finder.replicas().stream()
+                .filter(other -> !other.equals(replica))
+                .toList();
         while (true) {
             try {
                 return answer.get(SUSPECT_AFTER.toMillis(), TimeUnit.MILLISECONDS);
@@ -405,27 +410,29 @@ public final class ControlClient implements AutoCloseable {
     /** A replica that refuses the admin token may only have yet to restart, so it takes most of them to settle that. */
     private <T> T atLeader(Call<T> call) throws IOException {
         long untilNs = System.nanoTime() + patience.toNanos();
-        int first = leader;
-        Map<Integer, Unauthorized> refusals = new HashMap<>();
+        int first = Math.max(0, finder.replicas().indexOf(leader));
+        Map<Server, Unauthorized> refusals = new HashMap<>();
         for (int tried = 0; ; tried++) {
-            int index = (first + tried) % controls.size();
+            List<Server> controls = finder.replicas();
+            Server replica = controls.get((first + tried) % controls.size());
             Exception failure;
             try {
-                T result = unlessReplaced(call, controls.get(index));
-                leader = index;
+                T result = unlessReplaced(call, replica);
+                leader = replica;
                 return result;
             } catch (Unauthorized e) {
-                refusals.put(index, e);
+                refusals.put(replica, e);
                 failure = e;
             } catch (IOException e) {
-                refusals.remove(index);
+                refusals.remove(replica);
                 failure = e;
             }
             if (tried >= controls.size() - 1) {
+                finder.searchSoon();
                 failure = refusals.isEmpty()
                         ? failure
                         : refusals.values().iterator().next();
-                if (failure instanceof Unauthorized refusal && refusals.size() > controls.size() / 2) {
+                if (failure instanceof Unauthorized refusal && refusals.size() >= majority) {
                     throw refusal;
                 }
                 if (System.nanoTime() - untilNs >= 0) {

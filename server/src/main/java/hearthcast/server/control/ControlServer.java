@@ -5,6 +5,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.EnrolmentToken;
+import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
@@ -45,6 +46,9 @@ public final class ControlServer implements AutoCloseable {
 
     /** A parameter of a command: the operator's word that the origins which it moves have stopped. */
     static final String STOPPED = "stopped";
+
+    /** Another: that it signs every title again as it retires a key. Up to 0.5.0 commands missed some, and did not say this. */
+    static final String SIGNS_ALL = "signs-all";
 
     /** A parameter of {@link #RESUME}, in bytes a second. */
     static final String CAP = "cap";
@@ -199,6 +203,14 @@ public final class ControlServer implements AutoCloseable {
             throw new IOException("not the leader");
         }
         prepare(command, view());
+        if (command instanceof Command.Rotate(List<Rotation> all)
+                && request.optional(SIGNS_ALL) == null
+                && all.stream()
+                        .skip(view().settings().rotations().size())
+                        .anyMatch(next -> next.kind() == KeyKind.MANIFEST && next.step() == Rotation.Step.RETIRE)) {
+            throw new BadInput(
+                    "upgrade this command before it retires a manifest key: it may not have signed every title again");
+        }
         if (command instanceof Command.Apply(ClusterSpec spec) && request.optional(STOPPED) != null) {
             command = new Command.ApplyMoving(spec);
         }

@@ -47,17 +47,19 @@ final class Recall implements AutoCloseable {
     private static final Duration ASK_UNHEARD_EVERY = Duration.ofSeconds(5);
     private static final int TITLES_PER_COMMAND = 100;
 
-    private final ClusterSpec configured;
+    private final ClusterDir cluster;
     private final String token;
     private final ControlLog log;
     private final AdminClient client;
     private final DirectoryFetcher fetcher;
     private volatile @Nullable Long statedCap;
     private volatile @Nullable String silence;
+    private ClusterSpec configured;
     private @Nullable Listing fetched;
     private long askedUnheardAtNs = System.nanoTime();
 
     Recall(ClusterDir cluster, ControlLog log) {
+        this.cluster = cluster;
         this.configured = cluster.spec();
         this.token = cluster.join().enrolmentToken();
         this.log = log;
@@ -318,6 +320,7 @@ final class Recall implements AutoCloseable {
     }
 
     private ServerSurvey<ServerStatus> survey(ControlState.View view) {
+        configured = cluster.specNow();
         return ServerSurvey.of(client, servers(view.settings()), TIMEOUT);
     }
 

@@ -126,6 +126,12 @@ public final class DirectorySupply {
             return AdminReply.json(offer(request, 0, uncheckedMs.getAsLong(), stock(), Listing::signed));
         });
         admin.route("GET", DirectoryOffer.PART, Access.SERVER, 0, request -> part(request, forServers));
+        admin.route(
+                "GET",
+                TrustStore.ROUTE,
+                Access.ANYONE,
+                0,
+                _ -> AdminReply.json(trust.now().rotations()));
     }
 
     /** The highest version that a server has said it holds since the last call. */

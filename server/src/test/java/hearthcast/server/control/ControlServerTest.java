@@ -13,19 +13,26 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.cluster.KeyFolder;
+import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Trust;
+import hearthcast.client.cluster.TrustStore;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Publication;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Title;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster.Follower;
+import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -50,6 +57,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ControlServerTest {
@@ -576,6 +585,80 @@ class ControlServerTest {
         }
 
         assertThat(programmes.get(1)).isEqualTo(programmes.get(0)).isNotEqualTo(programmes.get(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunningClientFindsAControlThatHasMovedByItsFileOrByAnyServer(boolean isFileUpdated) throws Exception {
+        Path backup = temp.resolve("control.backup");
+        ControlBackup.save(control, backup);
+        ClusterSpec was = control.listing().settings().spec();
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                was.origins(),
+                was.ledgers(),
+                TestCluster.builder().build().controls());
+        Files.writeString(dir.specFile(), ClusterFile.write(moved));
+        cluster.restoreControl(backup);
+        ClusterDir now = ClusterDir.open(dir.path());
+        try (Resources running = new Resources()) {
+            ControlClient operator = running.add(new ControlClient(now, Duration.ofSeconds(60)));
+            operator.resume(1_000_000L);
+            if (!isFileUpdated) {
+                operator.apply(moved);
+                AdminServer admin = running.add(AdminServer.start(now, scheduler()));
+                running.add(DirectorySync.start(now, scheduler(), now.dataDir(scheduler()), admin));
+                admin.ready();
+                Files.writeString(dir.specFile(), ClusterFile.write(was));
+            }
+
+            assertThat(control.listing().settings().gaps()).hasSize(1);
+            assertThat(control.allocateTitles(1)).isPositive();
+        }
+    }
+
+    @Test
+    void aHomeLearnsOfANewCertificateFromControlAlone() throws Exception {
+        JoinFile old = dir.join();
+        byte[] added = dir.keys().make(dir.clusterId(), KeyKind.CERTIFICATE, 1, _ -> KeyFolder.randomSecret());
+        dir.trust().learn(replacing(KeyKind.CERTIFICATE, added).rotations());
+        dir.join().write(dir.joinFile());
+        cluster.stopControl();
+        cluster.startControl();
+        awaitReplicas(control.listing().version());
+
+        try (AdminClient home = AdminClient.home(new TrustStore(old))) {
+            var application = new Enrolment.Application(old.enrolmentToken(), "");
+            assertThat(home.post(old.controls().getFirst().resolve(Enrolment.ENROL), application, Credentials.class)
+                            .id())
+                    .isPositive();
+        }
+    }
+
+    @Test
+    void aManifestKeyIsNotRetiredByACommandThatMayHaveMissedTitles() throws Exception {
+        Trust next = replacing(
+                KeyKind.MANIFEST, dir.keys().make(dir.clusterId(), KeyKind.MANIFEST, 1, _ -> KeyFolder.randomSecret()));
+        control.change(new Command.Rotate(next.rotations().subList(0, 2)));
+
+        assertThatThrownBy(() -> control.change(new Command.Rotate(next.rotations())))
+                .hasMessageContaining("upgrade");
+        control.rotate(next);
+        assertThat(control.listing().settings().rotations()).isEqualTo(next.rotations());
+    }
+
+    private Trust replacing(KeyKind kind, byte[] added) {
+        Trust trust = dir.trust().now();
+        for (Rotation.Step step : Rotation.Step.values()) {
+            trust = trust.then(
+                    kind,
+                    step,
+                    step == Rotation.Step.ADD ? added : new byte[0],
+                    dir.directorySigningKey(),
+                    dir.keys().signingKey(KeyKind.MANIFEST, trust.inUse(KeyKind.MANIFEST)));
+        }
+        return trust;
     }
 
     private List<Path> enrolledBefore(Command retirement, String... names) throws Exception {

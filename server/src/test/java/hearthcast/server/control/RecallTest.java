@@ -770,6 +770,20 @@ class RecallTest {
         assertThat(control.listing().settings().spec()).isEqualTo(spec);
     }
 
+    @Test
+    void aServerThatLeavesTheFileWhileControlRunsIsNotAwaited() throws Exception {
+        String toml = ClusterFile.write(cluster.dir().spec());
+        String fewer = toml.substring(0, toml.lastIndexOf("[[region.scheduler]]"));
+        ClusterSpec spec = ClusterFile.parse("cluster.toml", fewer);
+        control.apply(spec);
+        ControlBackup.save(control, backup);
+        restoreAmongEmptyServersBut(
+                List.of(cluster.dir().spec().regions().getLast().schedulers().getLast()));
+        Files.writeString(cluster.dir().specFile(), fewer);
+
+        assertThat(control.listing().settings().spec()).isEqualTo(spec);
+    }
+
     private void restoreAmongEmptyServersBut(List<Server> kept) throws IOException {
         cluster.stopControl();
         for (Server server : cluster.dir().spec().servers()) {
