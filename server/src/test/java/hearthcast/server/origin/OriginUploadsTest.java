@@ -259,14 +259,19 @@ class OriginUploadsTest {
             restored.restoreBlind(backup);
             restored.control.allocateTitles(id - restored.control.allocateTitles(1) - 1);
             restored.start(0);
-            assertThat(publish(restored, edition(2, 7), "film", () -> {}).id()).isEqualTo(id);
+            Title second = publish(restored, edition(2, 7), "film", () -> {});
+            assertThat(second.id()).isEqualTo(id);
+            long newKey = SegmentKey.of(restored.idAtViewer(second), MEDIA, 1);
             restored.stop(0);
             restored.start(1);
 
-            assertThat(restored.tryToPlay(key + 1)).isNull();
+            assertThat(restored.tryToPlay(newKey)).isNull();
             eventually("the old edition goes", () -> !Files.exists(restored.file(1, key + 2)));
             restored.start(0);
-            assertThat(restored.play(key + 1)).isEqualTo(TestSegments.bytes(1_000, 8));
+            assertThat(restored.play(newKey)).isEqualTo(TestSegments.bytes(1_000, 8));
+            assertThat(restored.tryToPlay(key + 1))
+                    .as("a key of the old edition")
+                    .isNull();
             assertThat(restored.file(0, key + 2)).doesNotExist();
         }
     }

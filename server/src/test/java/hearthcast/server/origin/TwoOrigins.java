@@ -11,6 +11,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.ControlClient;
@@ -177,6 +178,15 @@ final class TwoOrigins implements AutoCloseable {
     void awaitDirectory(int index) throws Exception {
         long version = control.listing().version();
         eventually("origin " + index + " has the directory", () -> status(index).sum("directory_version") >= version);
+    }
+
+    /** Differs from the catalogue's, if the viewer has known another edition by that. */
+    int idAtViewer(Title edition) throws Exception {
+        eventually("the viewer has " + edition.name(), () -> {
+            Title found = viewer.findTitle(edition.name());
+            return found != null && found.nonce().equals(edition.nonce());
+        });
+        return viewer.findTitle(edition.name()).id();
     }
 
     /** Null if it is refused. */
