@@ -26,7 +26,7 @@ On real processes, with a paused publisher, a dead standby and the only origin e
 
 ## Cost
 
-Needless leaps: when every origin restarts under a channel that has had a standby, and when an origin is away at a takeover of an edition that has had two.
+Needless leaps: when every origin restarts under a channel that has had a standby, and when an origin is away at a takeover of an edition that has had two. Most have [since been removed](bugs/needless_leap_drops_event.md).
 
 ## Tests
 

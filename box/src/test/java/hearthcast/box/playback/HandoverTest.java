@@ -348,6 +348,51 @@ class HandoverTest extends ChannelStage {
         assertThat(window(current(), HIGH).firstKey()).isGreaterThan(had);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void earlierStandbysCostNoLeapOnTheLastWritersEncoder(boolean hasTakenOver, boolean standby) throws Exception {
+        encoder.window = 100;
+        LiveChannel first = onAir(encoder, "top.m3u8", 3);
+        publisher(encoder, "top.m3u8", true);
+        running.removeIf(one -> hasTakenOver && one == first);
+        for (int segment = 3; segment < 7; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        running.clear();
+        cluster.isOutOfSight = _ -> false;
+
+        publisher(encoder, "top.m3u8", standby);
+        for (int segment = 7; segment < 11; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+
+        assertThat(window(current(), HIGH))
+                .hasSize(11)
+                .containsEntry(0L, seen("a", 0))
+                .containsEntry(10L, seen("a", 10));
+    }
+
+    @Test
+    void aLongPastIsWorthAWaitForOriginsThatAreStillStarting() throws Exception {
+        encoder.window = 100;
+        LiveChannel channel = onAir(encoder, "top.m3u8", 40);
+        cluster.standBy(current().id());
+        cluster.guard = edition -> {
+            if (edition == 0) {
+                throw new TermUnknown("one origin is back", true);
+            }
+        };
+
+        encoder.segment(40, HIGH, LOW);
+        for (long untilMs = nowMs + 20_000; nowMs < untilMs; nowMs += STEP_MS) {
+            assertThatThrownBy(() -> channel.poll(nowMs)).isInstanceOf(TermUnknown.class);
+        }
+        cluster.guard = _ -> {};
+        encode(41, HIGH, LOW);
+
+        assertThat(window(current(), HIGH)).hasSize(42).containsEntry(0L, seen("a", 0));
+    }
+
     @Test
     void aLeapFromAWeekOldIndexClearsAWeeksNumbers() throws Exception {
         onAir(encoder, "top.m3u8", 6);

@@ -209,6 +209,15 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
+    public boolean closeToClaims(int title, int term) {
+        boolean isLatest = terms.getOrDefault(title, 0) == term;
+        if (isLatest) {
+            sealed.add(title);
+        }
+        return isLatest;
+    }
+
+    @Override
     public void standBy(int title) {
         standbys.merge(title, 1, Integer::sum);
     }

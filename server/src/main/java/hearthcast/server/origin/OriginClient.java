@@ -6,6 +6,7 @@ import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
+import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Json;
@@ -40,6 +41,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +112,10 @@ public final class OriginClient implements AutoCloseable {
     /** By title, the {@link Keepers#bits} of all that it has known as keepers. */
     private final Map<Integer, Long> everKept = new ConcurrentHashMap<>();
 
+    private final Map<Integer, KnownRuns> knownRuns = new ConcurrentHashMap<>();
+
     private volatile boolean answered;
+    private volatile long retired;
 
     private OriginClient(ClusterDir cluster) {
         addresses = new OriginAddresses(cluster.spec().origins());
@@ -128,6 +133,16 @@ public final class OriginClient implements AutoCloseable {
         if (addresses.follow(inDirectory)) {
             watch.awaitFirstProbes();
         }
+    }
+
+    /** The same, and its live uploads tell the origins that it no longer writes to those that are retired. */
+    public void follow(Listing listing) throws InterruptedIOException {
+        follow(listing.settings().spec().origins());
+        CapSplit split = listing.settings().cap();
+        retired = IntStream.range(0, split.shares().size())
+                .filter(origin -> split.tenure(origin).retired())
+                .mapToLong(origin -> 1L << origin)
+                .sum();
     }
 
     /** On return the segments are on the disk of every origin that is well, and of one at least. */
@@ -157,8 +172,82 @@ public final class OriginClient implements AutoCloseable {
      * {@link TermUnknown} if no origin can tell.
      */
     public void putInTerm(List<Segment> signed, int term) throws IOException {
+        int title = titleOf(signed);
+        KnownRuns runs = knownRuns.computeIfAbsent(title, _ -> new KnownRuns());
+        Map<Integer, List<Long>> inReach = new HashMap<>();
+        watch.standings().forEach((origin, standing) -> inReach.put(origin.index(), standing.runs()));
+        runs.meet(inReach);
         try {
-            put(signed, "&listed=1&term=" + term, _ -> {}, false, call -> onAny(titleOf(signed), SLOW_WRITE, call));
+            putListed(signed, "&term=" + term + "&runs=" + runs.names());
+        } catch (TermUnknown doubt) {
+            long circle = everKept.getOrDefault(title, 0L);
+            inReach.clear();
+            for (var word : words(title, doubt).entrySet()) {
+                if (word.getValue().term() > term) {
+                    throw new Superseded();
+                }
+                circle |= word.getValue().circle();
+                inReach.put(word.getKey(), word.getValue().runs());
+            }
+            boolean hasMetMore = runs.meet(inReach);
+            KnownRuns.Verdict verdict = runs.judge(circle, inReach.keySet());
+            boolean isUnbroken = verdict == KnownRuns.Verdict.UNBROKEN;
+            if (!isUnbroken && !hasMetMore) {
+                throw new TermUnknown(String.valueOf(doubt.getMessage()), verdict == KnownRuns.Verdict.OPEN);
+            }
+            try {
+                putListed(
+                        signed, "&term=" + term + "&runs=" + runs.names() + (isUnbroken ? "&unbroken=" + circle : ""));
+            } catch (TermUnknown still) {
+                throw new TermUnknown(String.valueOf(still.getMessage()), verdict != KnownRuns.Verdict.BROKEN);
+            }
+        }
+        runs.onTaken(inReach.keySet());
+    }
+
+    /** Of those that answer, by index. If none does, the doubt stands. */
+    private Map<Integer, Fence.Word> words(int title, TermUnknown doubt) throws IOException {
+        String path = OriginRoutes.TERM + "?title=" + title;
+        try {
+            return onEachUnstuck(watch.all(), origin -> Map.entry(origin.index(), word(origin, "GET", path))).stream()
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException _) {
+            throw doubt;
+        }
+    }
+
+    private Fence.Word word(Server origin, String method, String path) throws IOException {
+        return Json.MAPPER.readValue(call(origin, method, path, new byte[0]), Fence.Word.class);
+    }
+
+    /**
+     * Makes sure that no later term of a live edition has been granted, or will be, and tells whether it could. A claim needs
+     * every keeper, so one that vouches is enough for that.
+     */
+    public boolean closeToClaims(int title, int term) throws InterruptedIOException {
+        String path = OriginRoutes.TERM + "?title=" + title + "&term=" + term;
+        try {
+            return onEachUnstuck(
+                            keepers(title),
+                            origin -> Json.MAPPER.readValue(call(origin, "DELETE", path, new byte[0]), Boolean.class))
+                    .contains(true);
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException | BadInput _) {
+            return false;
+        }
+    }
+
+    private void putListed(List<Segment> signed, String query) throws IOException {
+        try {
+            put(
+                    signed,
+                    "&listed=1&retired=" + retired + query,
+                    _ -> {},
+                    false,
+                    call -> onAny(titleOf(signed), SLOW_WRITE, call));
             secondCopies.keep(signed);
         } catch (IOException e) {
             String failures = String.valueOf(e.getMessage());
@@ -226,24 +315,34 @@ public final class OriginClient implements AutoCloseable {
         String path = OriginRoutes.TERM + "?title=" + title;
         List<Server> circle = keepers(title);
         List<Fence.Word> before = wordOfAll(circle, "GET", path);
-        while (!isWhole(circle, before)) {
-            long named = named(before) | Keepers.bits(circle);
+        long gone =
+                before.stream().mapToLong(Fence.Word::retired).reduce(0, (a, b) -> a | b) & ~Keepers.bits(watch.all());
+        while (!isWhole(circle, before, gone)) {
+            long named = (named(before) & ~gone) | Keepers.bits(circle);
             circle = among(named);
             before = Keepers.bits(circle) == named ? wordOfAll(circle, "GET", path) : List.of();
         }
         int latest = before.stream().mapToInt(Fence.Word::term).max().orElse(Integer.MAX_VALUE);
-        if (latest == Integer.MAX_VALUE) {
+        Set<Long> outlived = before.stream()
+                .filter(word -> word.term() == latest)
+                .flatMap(word -> word.started().stream())
+                .collect(Collectors.toSet());
+        Predicate<Fence.Word> hidesNothing =
+                word -> word.vouches() || word.runs().stream().limit(1).anyMatch(outlived::contains);
+        if (latest == Integer.MAX_VALUE || !before.stream().allMatch(hidesNothing)) {
             return null;
         }
         int term = Math.max(leastTerm, latest + 1);
         List<Fence.Word> after = wordOfAll(circle, "PUT", path + "&term=" + term);
-        return after.isEmpty() || !isWhole(circle, after)
+        return after.isEmpty()
+                        || !isWhole(circle, after, gone)
+                        || !after.stream().allMatch(hidesNothing)
                 ? null
                 : new Claim(term, byTrack(after.stream().flatMap(word -> word.newest().stream())));
     }
 
-    private static boolean isWhole(List<Server> circle, List<Fence.Word> words) {
-        return (named(words) & ~Keepers.bits(circle)) == 0;
+    private static boolean isWhole(List<Server> circle, List<Fence.Word> words, long gone) {
+        return (named(words) & ~gone & ~Keepers.bits(circle)) == 0;
     }
 
     private static long named(List<Fence.Word> words) {
@@ -279,12 +378,11 @@ public final class OriginClient implements AutoCloseable {
         return SegmentKey.title(SegmentCodec.key(signed.getFirst()));
     }
 
-    /** Empty unless every one of them answers and vouches. */
+    /** Empty unless every one of them answers. */
     private List<Fence.Word> wordOfAll(List<Server> circle, String method, String path) throws IOException {
         try {
-            List<Fence.Word> words = onEachUnstuck(
-                    circle, origin -> Json.MAPPER.readValue(call(origin, method, path, new byte[0]), Fence.Word.class));
-            return words.size() == circle.size() && words.stream().allMatch(Fence.Word::vouches) ? words : List.of();
+            List<Fence.Word> words = onEachUnstuck(circle, origin -> word(origin, method, path));
+            return words.size() == circle.size() ? words : List.of();
         } catch (BadInput refusal) {
             if (isOvertaken(refusal)) {
                 throw new Superseded();

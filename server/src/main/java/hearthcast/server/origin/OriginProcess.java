@@ -180,6 +180,7 @@ public final class OriginProcess implements AutoCloseable {
         TitleFaults.serve(admin, repair, sources);
         routes = new OriginRoutes(
                 store, directory, peers, repair, partials, own, channels, () -> share() == 0, this::onStored);
+        resources.add(routes::stop);
         admin.ready();
         LOG.info("{} is serving on {}", me.name(), me.hostAndPort());
     }

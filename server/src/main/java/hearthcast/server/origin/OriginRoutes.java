@@ -1,5 +1,7 @@
 package hearthcast.server.origin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
@@ -21,6 +23,7 @@ import hearthcast.server.scheduler.Arguments;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +36,9 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What publishers and other origins may ask of an origin. */
@@ -147,6 +152,7 @@ final class OriginRoutes {
         admin.route("GET", NEWEST, Access.SERVER, small, reading(routes, OriginRoutes::newest));
         admin.route("GET", TERM, Access.SERVER, small, reading(routes, OriginRoutes::word));
         admin.route("PUT", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::claim));
+        admin.route("DELETE", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::closeToClaims));
         admin.route("GET", INVENTORY, Access.SERVER, small, reading(routes, OriginRoutes::inventory));
         admin.route("GET", STOCK, Access.SERVER, small, reading(routes, OriginRoutes::stock));
         admin.route(
@@ -184,6 +190,13 @@ final class OriginRoutes {
         };
     }
 
+    /** The last thing before a clean stop. A disk that hangs is not waited for. */
+    void stop() throws IOException {
+        if (!disk.isStuck()) {
+            fence.stop(this::isLive);
+        }
+    }
+
     private AdminReply putWhole(AdminRequest request) throws IOException {
         return take(request.body(), request, AdminReply.empty());
     }
@@ -206,7 +219,9 @@ final class OriginRoutes {
         }
         long circle = request.optional("circle") == null ? own.with(peers.all()) : request.number("circle");
         Fence.titles(segments).forEach(title -> fence.widen(title, circle));
+        Fence.Roll roll = roll(request);
         fence.putCopies(segments, term(request));
+        fence.note(segments, roll);
         segments.forEach(this::onPublished);
         return AdminReply.empty();
     }
@@ -272,7 +287,11 @@ final class OriginRoutes {
 
     /** If its keepers are all gone, the publisher goes on in a new edition, which has others. */
     private void handOver(int title, byte[] body, AdminRequest request) throws IOException {
-        String query = "?term=" + term(request) + (request.optional("listed") == null ? "" : "&listed=1");
+        String query = "?term=" + term(request)
+                + Stream.of("listed", "runs", "unbroken", "retired")
+                        .filter(name -> request.optional(name) != null)
+                        .map(name -> "&" + name + "=" + URLEncoder.encode(request.query(name), UTF_8))
+                        .collect(Collectors.joining());
         try {
             peers.handOver(own.keepers(title), HANDED + query, body);
         } catch (IOException e) {
@@ -306,14 +325,24 @@ final class OriginRoutes {
             throws IOException {
         int term = term(request);
         List<Server> others = isLive ? own.otherKeepers(title) : peers.all();
-        long circle = fence.widen(title, own.with(others));
-        if (request.optional("listed") != null && !fence.vouches(title) && !confirms(title, term, circle)) {
+        // The circle, if the publisher has found that none of its disks has gone back.
+        long unbroken = request.optional("unbroken") == null ? 0 : request.number("unbroken");
+        long circle = fence.widen(title, own.with(others) | unbroken);
+        String runs = request.optional("runs");
+        boolean isTermKnown = request.optional("listed") == null
+                || fence.vouches(title)
+                || (unbroken & own.with(List.of())) != 0
+                || confirms(title, term, circle);
+        if (!isTermKnown || (runs != null && !fence.isAmong(runs))) {
             throw new IOException("title id " + title + Fence.UNCONFIRMED);
         }
+        Fence.Roll roll = roll(request);
         List<Long> written = fence.put(segments, term);
+        fence.note(segments, roll);
         uploading.touch(title);
         try {
-            String path = COPIES + "?term=" + term + "&circle=" + fence.widen(title, circle);
+            String path =
+                    COPIES + "?term=" + term + "&circle=" + fence.widen(title, circle) + "&retired=" + roll.retired();
             peers.share(others, path, body, isLive(title) ? LIVE_PATIENCE : PATIENCE);
         } catch (BadInput taken) {
             store.retract(written);
@@ -321,6 +350,14 @@ final class OriginRoutes {
             throw taken;
         }
         segments.forEach(this::onPublished);
+    }
+
+    private Fence.Roll roll(AdminRequest request) {
+        List<Long> started = peers.standings().values().stream()
+                .flatMap(peer -> peer.runs().stream().limit(1))
+                .toList();
+        return new Fence.Roll(
+                term(request), started, request.optional("retired") == null ? 0 : request.number("retired"));
     }
 
     private void onPublished(Segment segment) {
@@ -447,6 +484,10 @@ final class OriginRoutes {
         return word(request);
     }
 
+    private AdminReply closeToClaims(AdminRequest request) throws IOException {
+        return AdminReply.json(fence.closeToClaims(Arguments.title(request), term(request)));
+    }
+
     private AdminReply stock(AdminRequest request) throws IOException {
         int title = Arguments.title(request);
         return AdminReply.json(
@@ -494,7 +535,8 @@ final class OriginRoutes {
                 true,
                 stalled.frozenIds(),
                 List.copyOf(repair.live().lacking().keySet()),
-                isIdle.getAsBoolean()));
+                isIdle.getAsBoolean(),
+                fence.runs()));
     }
 
     private static int term(AdminRequest request) {

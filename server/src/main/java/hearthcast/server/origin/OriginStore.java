@@ -477,6 +477,11 @@ final class OriginStore implements AutoCloseable {
         return terms.resolve(Integer.toString(title));
     }
 
+    /** Beside the terms, so that it is lost with them. */
+    Path cleanStopFile() {
+        return terms.resolve("clean-stop.json");
+    }
+
     boolean isTrimmed(long key) {
         return SegmentKey.sequence(key) < floors.getOrDefault(SegmentKey.rendition(key), 0);
     }

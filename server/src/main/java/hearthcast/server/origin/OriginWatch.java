@@ -66,6 +66,7 @@ final class OriginWatch implements AutoCloseable {
      * @param frozen the ids of those that it keeps and that stand still
      * @param incomplete the ids of those that it keeps and lacks some of
      * @param idle whether it has no share of the cap, as when it is cut off from the other servers
+     * @param runs see {@link Fence#runs}
      */
     record Standing(
             long lacking,
@@ -76,9 +77,10 @@ final class OriginWatch implements AutoCloseable {
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean readsThrough,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> frozen,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> incomplete,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> runs) {
         Standing(long lacking, long unshared, long relinked, boolean stuck, long writeMs) {
-            this(lacking, unshared, relinked, stuck, writeMs, false, List.of(), List.of(), false);
+            this(lacking, unshared, relinked, stuck, writeMs, false, List.of(), List.of(), false, List.of());
         }
 
         /** What an origin of an earlier version has for {@code relinked}. */

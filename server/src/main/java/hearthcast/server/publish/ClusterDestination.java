@@ -177,6 +177,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         return adoptNonce(title) ? origins.seal(title) : null;
     }
 
+    @Override
+    public boolean closeToClaims(int title, int term) throws IOException {
+        return origins.closeToClaims(title, term);
+    }
+
     private boolean adoptNonce(int title) {
         Title listed = lastListed(title);
         if (listed != null) {
@@ -418,7 +423,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
 
     private Listing listingNow() throws IOException {
         Listing now = control.listing();
-        origins.follow(now.settings().spec().origins());
+        origins.follow(now);
         return now;
     }
 

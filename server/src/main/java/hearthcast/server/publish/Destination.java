@@ -66,6 +66,9 @@ public interface Destination {
     @Nullable
     Claim seal(int title) throws IOException;
 
+    /** Makes sure that no later term than this has been claimed, or will be, and tells whether it could. It shuts nobody out. */
+    boolean closeToClaims(int title, int term) throws IOException;
+
     /** Has control count this publisher among those that may claim a listed edition and write it. */
     void standBy(int title) throws IOException;
 

@@ -50,6 +50,9 @@ public final class LiveChannel {
     /** How long origins that restart together get to find each other, before their doubt costs a new edition. */
     private static final long CONFIRMATION_MS = 2_000;
 
+    /** How long the rest of them get to start, if a leap would drop a long past. */
+    private static final long RETURN_MS = 30_000;
+
     private static final long WATCH_EVERY_MS = 100;
     private static final long WARN_EVERY_MS = 10_000;
     private static final long LEAST_GRACE_MS = 250;
@@ -272,6 +275,9 @@ public final class LiveChannel {
             boolean isLost = !destination.newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
             // A leap also drops a lost window, but would stop ffmpeg's reader of an MPD.
             boolean mustLeap = rivals.ifUncontested(idOf(title)) == null || (isLost && !stream.hasMpd());
+            if (mustLeap && e.mayPass() && nowMs - doubtedMs < RETURN_MS && stream.keepsPast(2 * RETURN_MS)) {
+                throw e;
+            }
             int edition = destination.beginTakeover(name);
             stream = mustLeap ? stream.leapTo(newStream(), destination, isLost, nowMs) : stream;
             successor = stream.moveTo(edition);
@@ -555,7 +561,7 @@ public final class LiveChannel {
     private void askForEdition(int watched, long nowMs) throws IOException {
         Predecessor after = leaps
                 ? new Predecessor(watched)
-                : stream.source().wroteAdopted() ? rivals.ifUncontested(watched) : null;
+                : stream.source().wroteAdopted() ? rivals.ifLastWriter(watched, stream.adoptedTerm()) : null;
         if (after == null) {
             leaps = true;
             adopted = false;

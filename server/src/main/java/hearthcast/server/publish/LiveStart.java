@@ -82,7 +82,9 @@ final class LiveStart {
     /** Null if players may have had, or may yet get, other segments under the numbers that follow the adopted index. */
     private @Nullable Predecessor ifNumbersAreFree(Running from) throws IOException {
         int edition = from.title.id();
-        Predecessor alone = stream.source().wroteAdopted() ? new Rivals(destination).ifUncontested(edition) : null;
+        Predecessor alone = stream.source().wroteAdopted()
+                ? new Rivals(destination).ifLastWriter(edition, stream.adoptedTerm())
+                : null;
         // A standby takes a claimed edition back if this start is slow.
         if (alone != null || !from.isClaimed || !from.newest.equals(destination.newest(edition))) {
             return alone;

@@ -48,6 +48,8 @@ public final class LiveStream {
     /** A programme's id is below this, so that any reader of JSON holds it exactly. */
     private static final long PROGRAMMES = 1L << 53;
 
+    private static final String TERM_NOTE = "term";
+
     private final LiveEnv env;
     private final LiveTitle live;
     private final LiveSource source;
@@ -255,6 +257,18 @@ public final class LiveStream {
         return listing.title();
     }
 
+    /** That in which the adopted index was written. A publisher of 0.5.0 does not say, and is taken for the edition's first. */
+    int adoptedTerm() {
+        return Integer.parseInt(Objects.requireNonNull(lastIndex).notes().getOrDefault(TERM_NOTE, "0"));
+    }
+
+    /** Whether players can go back to its start, or at least so far. */
+    boolean keepsPast(long leastMs) {
+        TitleIndex index = Objects.requireNonNull(lastIndex);
+        return longestPlaylistMs(index) >= leastMs
+                || index.playlists().values().stream().anyMatch(text -> text.contains("#EXT-X-PLAYLIST-TYPE:EVENT"));
+    }
+
     /** Whether players get an MPD of it. */
     boolean hasMpd() {
         return Objects.requireNonNull(lastIndex).playlists().values().stream().anyMatch(TitleIndex::isMpd);
@@ -388,6 +402,8 @@ public final class LiveStream {
         List<TitleIndex.Rung> rungs = LiveListing.watched(tracks()).stream()
                 .filter(rung -> rung.track() < offeredTracks)
                 .toList();
+        Map<String, String> notes = new HashMap<>(live.files.notes());
+        notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         lastIndex = new TitleIndex(
                 entries().getFirst(),
                 texts,
@@ -397,7 +413,7 @@ public final class LiveStream {
                 env.calendar().millis(),
                 Map.of(),
                 indexes.hasDeltas(live.tracks()),
-                live.files.notes());
+                notes);
         unsent.addAll(EditionUpload.batches(live.files.takeUnsent()));
         unsent.add(indexes.write(lastIndex, source.segmentMs(), nowMs));
     }

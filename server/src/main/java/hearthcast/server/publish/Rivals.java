@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells one publisher whether another can have numbered an edition's segments behind its back. Origins cannot: they may be out
+ * Tells one publisher whether another can have numbered an edition's segments behind its back. Origins may not: they can be out
  * of reach, or come back with old disks. So control counts every standby before it may claim an edition, which is long before it
  * needs to, and the takeover itself still works while control is down. Thread-safe.
  */
@@ -38,14 +38,18 @@ final class Rivals {
         written.add(edition);
     }
 
-    /**
-     * Null unless all of the edition's numbers are sure to be those of its first publisher. Then that one's
-     * encoder's segments may go on without a {@link Leap}.
-     */
+    /** Null unless control's count shows that the edition has had one writer. Then its numbers may go on without a {@link Leap}. */
     @Nullable
     Predecessor ifUncontested(int edition) throws IOException {
         // Once a standby has written, the first publisher stands by in turn, and is not counted.
         int harmless = counted.contains(edition) && !written.contains(edition) ? 1 : 0;
         return destination.standbys(edition) > harmless ? null : new Predecessor(edition, harmless);
+    }
+
+    /** Null unless nobody can have written the edition after the publisher of this term, whose encoder's segments may then go on so. */
+    @Nullable
+    Predecessor ifLastWriter(int edition, int term) throws IOException {
+        Predecessor alone = ifUncontested(edition);
+        return alone == null && destination.closeToClaims(edition, term) ? new Predecessor(edition) : alone;
     }
 }

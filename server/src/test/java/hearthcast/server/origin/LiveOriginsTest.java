@@ -4,6 +4,7 @@ import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.origin.TwoOrigins.SEGMENT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.hls.Piece;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What two origins do for a live edition while they restart and lose their disks. */
 class LiveOriginsTest {
+    private static final String CLEAN_STOP = "segments/terms/clean-stop.json";
+
     @TempDir
     static Path folder;
 
@@ -76,6 +79,91 @@ class LiveOriginsTest {
         assertThatThrownBy(() -> publisher.putInTerm(late, 0)).isInstanceOf(Superseded.class);
         assertThat(cluster.file(0, key)).doesNotExist();
         assertThat(cluster.file(1, key)).doesNotExist();
+    }
+
+    @Test
+    void aPublisherGoesOnInItsEditionWhenEveryOriginHasRestartedCleanly() throws Exception {
+        int tv = onAir();
+        for (int restarts = 0; restarts < 2; restarts++) {
+            cluster.stop(0);
+            cluster.stop(1);
+            cluster.startBoth();
+        }
+
+        eventually("its upload is taken", () -> failureOfIndex(tv, 2) == null);
+    }
+
+    @Test
+    void disksFromACleanStopBeforeATakeoverDoNotLetTheOvertakenPublisherBackIn() throws Exception {
+        int tv = onAir();
+        cluster.stop(0);
+        cluster.stop(1);
+        List<byte[]> stops = List.of(
+                Files.readAllBytes(cluster.data(0, CLEAN_STOP)), Files.readAllBytes(cluster.data(1, CLEAN_STOP)));
+        cluster.startBoth();
+        try (OriginClient standby = OriginClient.open(cluster.dir)) {
+            eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && standby.claim(tv) != null);
+        }
+        for (int origin = 0; origin < 2; origin++) {
+            cluster.stop(origin);
+            Files.delete(cluster.data(origin, "segments/terms/" + tv));
+            Files.write(cluster.data(origin, CLEAN_STOP), stops.get(origin));
+        }
+        cluster.startBoth();
+
+        awaitLastingDoubt(tv);
+    }
+
+    @Test
+    void anOriginThatDidNotStopCleanlyLeavesThePublisherInDoubt() throws Exception {
+        int tv = onAir();
+        cluster.stop(0);
+        cluster.stop(1);
+        Files.delete(cluster.data(1, CLEAN_STOP));
+        cluster.start(0);
+        eventually("the other is missed", () -> failureOfIndex(tv, 3) instanceof TermUnknown doubt && doubt.mayPass());
+        cluster.start(1);
+
+        awaitLastingDoubt(tv);
+    }
+
+    @Test
+    void oneOriginThatVouchesRulesOutEarlierAndLaterClaims() throws Exception {
+        int tv = onAir();
+        eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && publisher.claim(tv) != null);
+        cluster.stop(1);
+
+        assertThat(publisher.closeToClaims(tv, 0)).isFalse();
+        assertThat(publisher.closeToClaims(tv, 1)).isTrue();
+        assertThatThrownBy(() -> cluster.admin.send(
+                        cluster.origin(0), "PUT", OriginRoutes.TERM + "?term=2&title=" + tv, new byte[0]))
+                .hasMessageEndingWith("is going on in a new edition");
+        cluster.stop(0);
+        cluster.start(0);
+        publisher = cluster.reopen(publisher, tv);
+        assertThat(publisher.closeToClaims(tv, 1)).as("its disk may be old").isFalse();
+    }
+
+    private int onAir() throws Exception {
+        int tv = list();
+        assertThat(publisher.allAnswer()).isTrue();
+        publisher.putUnlisted(List.of(cluster.sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0))));
+        assertThat(failureOfIndex(tv, 1)).isNull();
+        return tv;
+    }
+
+    private Throwable failureOfIndex(int tv, int sequence) {
+        return catchThrowable(() ->
+                publisher.putInTerm(List.of(cluster.sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, sequence))), 0));
+    }
+
+    private void awaitLastingDoubt(int tv) throws Exception {
+        eventually(
+                "it needs a new edition", () -> failureOfIndex(tv, 3) instanceof TermUnknown doubt && !doubt.mayPass());
+        assertThat(cluster.file(0, SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 3)))
+                .doesNotExist();
+        assertThat(cluster.file(1, SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 3)))
+                .doesNotExist();
     }
 
     @Test

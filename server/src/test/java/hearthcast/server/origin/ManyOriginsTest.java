@@ -124,6 +124,23 @@ class ManyOriginsTest {
     }
 
     @Test
+    void aPastKeeperThatHasRestartedSpoilsClaimsOnlyUntilTheNextIndex() throws Exception {
+        Server past = others.getFirst();
+        String widening = OriginRoutes.TERM + "?title=" + tv + "&circle=" + Keepers.bits(List.of(past));
+        cluster.admin.get(keepers.getFirst(), widening, Fence.Word.class);
+        cluster.stop(past.index());
+        cluster.start(past.index());
+        publisher = cluster.reopen(publisher, tv);
+        assertThat(publisher.claim(tv)).isNull();
+
+        eventually("it is claimed again", () -> {
+            upload(keepers.getFirst(), index(1), 1);
+            return publisher.claim(tv) != null;
+        });
+        assertThat(cluster.admin.get(past, widening, Fence.Word.class).term()).isEqualTo(2);
+    }
+
+    @Test
     void aChannelWhoseKeepersAreAllGoneIsSentToANewEdition() throws Exception {
         keepers.forEach(keeper -> cluster.stop(keeper.index()));
 
