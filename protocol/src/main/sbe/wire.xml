@@ -148,7 +148,7 @@
     <group name="copies" id="9">
       <field name="segment" id="10" type="int64" description="The reel's key, on the highest track that is carried."/>
       <field name="stripe" id="11" type="int32"/>
-      <field name="root" id="12" type="uint8" description="1 for a root. Any other relay gives its level plus one, or 0 before 0.5.0."/>
+      <field name="root" id="12" type="uint8" description="1 for a root, or 254 if no origin answers it. Any other relay gives its level plus one, or 0 before 0.5.0."/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="44" description="The shard's view of a term.">

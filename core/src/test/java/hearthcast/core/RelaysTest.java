@@ -368,6 +368,40 @@ class RelaysTest {
         assertThatRelaysCarryTheTopRung();
     }
 
+    @Test
+    void relaysCarryARungThatIsPublishedSecondsAfterTheLowest() {
+        join(8);
+        for (int nth = 0; nth < 16; nth++) {
+            if (nth == 6) {
+                stage.transport.transfers.clear();
+            }
+            long segment = LIVE + ++edge;
+            origin.onPublished(SegmentKey.onTrack(segment, 1));
+            stage.runMs(3_000);
+            origin.onPublished(segment);
+            stage.runMs(100);
+            viewers.forEach(viewer -> endings.add(Ending.request(viewer, segment)));
+            stage.runMs(900);
+        }
+        stage.runMs(4_000);
+
+        assertThat(endings).allMatch(ending -> ending.played >= 0 && SegmentKey.track(ending.played) == 0);
+        assertThat(bytes(each -> isViewers(each) && each.ticket.isCentral()))
+                .isLessThan(bytes(RelaysTest::isViewers) / 10);
+    }
+
+    @Test
+    void rootsThatHaveLostTheirWayToTheOriginAreReplaced() {
+        join(12);
+        publish(5, 4_000);
+        List<Long> cutOff = roots();
+        stage.transport.silentTo = (address, holder) -> address == Stage.ORIGIN && cutOff.contains(holder);
+
+        publish(10, 4_000);
+
+        assertThatRelaysCarryTheTopRung();
+    }
+
     private void assertThatRelaysCarryTheTopRung() {
         stage.transport.transfers.clear();
         publish(4, 4_000);

@@ -109,7 +109,7 @@ final class Copies {
     void onPublished(long segment) {
         Reel reel = Reel.of(link.directory().catalog(), segment);
         if (reel != null && find(reel) instanceof Relay relay) {
-            relay.onPublished(SegmentKey.sequence(segment), link.nowUs());
+            relay.onAnnounced(reel.rung(segment), SegmentKey.sequence(segment), link.nowUs());
         }
     }
 
@@ -152,8 +152,12 @@ final class Copies {
             makeRoom(0, 0, copy -> copy instanceof RunCopy);
         }
         for (Copy copy : copies) {
+            int place = copy.place();
             if (copy.tend(now)) {
                 listener.onHeld(copy.reel);
+            }
+            if (copy.place() != place) {
+                listener.onListChanged();
             }
         }
     }

@@ -41,6 +41,12 @@ final class Relay extends Copy {
     /** Long enough for a grant to end, so that a relay that is any use has been named to a viewer since. */
     private static final int UNWATCHED_TIMES = 4;
 
+    /**
+     * A root that no origin answers is behind after so many segments. It has stalled if that lasts so many more periods, which
+     * it does not when an origin returns and announces several at once.
+     */
+    private static final int STALLED_SEGMENTS = 2;
+
     private final Cache cache;
     private final long[] wantedUs;
     private final double patience;
@@ -52,6 +58,12 @@ final class Relay extends Copy {
     private int behind;
 
     private int next = -1;
+
+    /** Where the edge was when it last stored anything, or began. */
+    private int fedAtEdge = -1;
+
+    private long behindSinceUs = Times.NEVER;
+    private boolean isStalled;
     /** After so many segments without a viewer, it makes way for those who watch something else. */
     private static final int DESERTED_PERIODS = 2;
 
@@ -100,7 +112,17 @@ final class Relay extends Copy {
         onWanted(1 << rung, SegmentKey.sequence(order.segment()), watchedUs);
     }
 
-    void onPublished(int sequence, long nowUs) {
+    /** A rung may be published seconds after another, by when its download rests. */
+    void onAnnounced(int rung, int sequence, long nowUs) {
+        onPublished(sequence, nowUs);
+        Copying download = coming(rung, sequence);
+        if (download != null) {
+            download.forgetMisses();
+            copier.home.soon();
+        }
+    }
+
+    private void onPublished(int sequence, long nowUs) {
         if (sequence > pool().edge.sequence()) {
             pool().edge.onPublished(sequence, nowUs);
             copier.home.soon();
@@ -170,6 +192,11 @@ final class Relay extends Copy {
         }
         if (root) {
             pool.setRoot();
+            fedAtEdge = fedAtEdge < 0 ? edge.sequence() : fedAtEdge;
+            boolean isBehind = edge.sequence() - fedAtEdge >= STALLED_SEGMENTS
+                    && coming.stream().anyMatch(Copying::isUnheardAtOrigin);
+            behindSinceUs = isBehind ? Math.min(behindSinceUs, nowUs) : Times.NEVER;
+            isStalled = isBehind && nowUs - behindSinceUs >= STALLED_SEGMENTS * reel.periodUs();
         } else {
             // Only a shard is believed if the edge has run far ahead of the clock.
             pool.setStarved(nowUs - oldestUs > STARVED_US + reel.periodUs() || pool.newestOffered(0) >= next);
@@ -218,7 +245,7 @@ final class Relay extends Copy {
 
     @Override
     int place() {
-        return root ? 1 : level + 1;
+        return isStalled ? Reel.STALLED_ROOT : root ? 1 : level + 1;
     }
 
     @Override
@@ -280,6 +307,7 @@ final class Relay extends Copy {
         heldBytes[download.sequence % heldBytes.length] += part.content().length - download.passedBytes;
         download.passedBytes = part.content().length;
         onPublished(download.sequence, copier.home.nowUs());
+        fedAtEdge = pool().edge.sequence();
     }
 
     /** Listed sizes only plan. A busy scene, or a channel that opened on a still picture, has far larger segments. */

@@ -20,6 +20,9 @@ public final class Reel {
     /** In an order, this stripe ends a relay. It has a gap, so homes before 0.5.0 ignore the order. */
     public static final int DISMISSED = 0b101;
 
+    /** In a beat, this place in a tree is that of a root which no origin answers. */
+    public static final int STALLED_ROOT = 254;
+
     /** A rung that the top one outweighs so many times is not worth four transfers. */
     private static final int SMALL_RUNG = 8;
 

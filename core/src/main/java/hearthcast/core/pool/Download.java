@@ -192,6 +192,11 @@ public abstract class Download {
                         : isMissing() && (pool.reel.isPast() || sequence < pool.edge.sequence()));
     }
 
+    /** Whether its latest bid at an origin got no connection, or only silence. */
+    public final boolean isUnheardAtOrigin() {
+        return originUnheard;
+    }
+
     /** Whether a search has found no box that has it, and no origin answers. */
     public final boolean isOutOfReach() {
         return originUnheard && holders() == 0 && !isLeased() && pool.hasSearched();

@@ -12,6 +12,7 @@ import hearthcast.protocol.message.Stage;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ public final class Pool {
     private final Pools home;
     private final Search search;
     private final List<Link> links = new ArrayList<>();
+
+    /** For each rung of a channel, the newest segment that any of its relays has had, and since when. */
+    private final Edge[] relayed;
+
     private final long renewUs;
     private final long openedUs;
     private @Nullable Subscription subscription;
@@ -73,6 +78,8 @@ public final class Pool {
         this.reel = reel;
         this.stripe = stripe;
         edge = new Edge(reel.periodUs());
+        relayed = new Edge[reel.isLive() ? reel.top() + 1 : 0];
+        Arrays.setAll(relayed, _ -> new Edge(reel.periodUs()));
         sequence = reel.first();
         openedUs = home.nowUs();
         renewUs = RENEW_US + home.random().nextLong(RENEW_US);
@@ -165,6 +172,12 @@ public final class Pool {
     /** Whether a throng's relays should have had this segment by now. If they lack it, a tree is broken, and no origin will stand in. */
     public boolean isOverdue(int number) {
         return isThronged && home.nowUs() - edge.publishedUs(number) > Math.max(reel.periodUs(), Edge.SPREADING_US);
+    }
+
+    /** When its relays should get this segment, if they have the one before it. Otherwise long ago. */
+    public long expectedAtRelaysUs(int rung, int number) {
+        int newest = relayed[rung].sequence();
+        return number == newest || number == newest + 1 ? relayed[rung].publishedUs(number) : Times.LONG_AGO;
     }
 
     public boolean isUnanswered() {
@@ -444,6 +457,12 @@ public final class Pool {
         }
         if (reel.isLive()) {
             onSeen(link.newest());
+            for (int rung = 0; rung < relayed.length; rung++) {
+                int newest = Math.min(link.newest(rung), edge.sequence());
+                if (newest > relayed[rung].sequence()) {
+                    relayed[rung].onPublished(newest, home.nowUs());
+                }
+            }
         }
         if (link.stripe == 0) {
             links.remove(link);

@@ -27,6 +27,9 @@ final class Carried {
     /** Whether it is named no more, as one of a surplus. */
     boolean retired;
 
+    /** Whether it is a root that no origin answers, by its own word. */
+    boolean isStalled;
+
     long orderedUs;
 
     /** Those that it was given as its parent and its spare, and how many it was given to as either. */

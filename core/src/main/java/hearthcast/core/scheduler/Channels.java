@@ -29,6 +29,9 @@ final class Channels {
     /** Viewers that start further behind the edge than this are left to the origin. */
     private static final int MOST_BEHIND = 16;
 
+    /** Roots need no word of a rung that follows another this closely, since their first retry finds it. */
+    private static final long TOGETHER_US = 50_000;
+
     private final Directory directory;
     private final Census census;
     private final Crowds crowds;
@@ -130,21 +133,28 @@ final class Channels {
                 && directory.topology().peerUpload()
                 && isAnchor(reel, region, place);
         Crowd crowd = begins ? crowds.of(reel, nowUs) : crowds.find(reel);
-        if (crowd == null || (crowd.news >= 0 && edge.sequence <= SegmentKey.sequence(crowd.news))) {
+        if (crowd == null) {
             return;
         }
-        orders.announce(crowd, segment);
-        if (begins) {
+        boolean isFirstRung = edge.sequence > crowd.newest;
+        crowd.newest = Math.max(crowd.newest, edge.sequence);
+        if (isFirstRung || nowUs - crowd.newsUs > TOGETHER_US) {
+            crowd.newsUs = nowUs;
+            orders.announce(crowd, segment);
+        }
+        if (begins && isFirstRung) {
             crowd.behind = Math.max(crowd.behind, edge.sequence);
             enlister.stripes(reel).forEach(stripe -> enlister.grow(crowd, null, stripe, reel.top(), nowUs));
         }
     }
 
-    /** A relay that stands by has no guests to keep it going, so its order is repeated. */
+    /** A relay that stands by has no guests to keep it going, so its order is repeated. A stalled root makes way. */
     void onBeat(Member box, long nowUs) {
         for (int at = 0; box.relays > 0 && at < box.copies.size(); at++) {
             Carried copy = box.copies.get(at);
-            if (copy.crowd.standing > 0 && !copy.retired && !copy.gone) {
+            if (copy.isStalled && !copy.gone) {
+                orders.dismiss(copy, nowUs);
+            } else if (copy.crowd.standing > 0 && !copy.retired && !copy.gone) {
                 orders.prolong(copy, nowUs);
             }
         }

@@ -67,10 +67,14 @@ final class Crowd {
 
     boolean isSpread;
 
-    /** A channel's newest segment, or -1, and how many of the roots have yet to be told of it. */
+    /** A channel's latest segment on any rung, or -1, and how many of the roots have yet to be told of it. */
     long news = -1;
 
     int untold;
+    long newsUs;
+
+    /** The highest number that any rung has reached. */
+    int newest = -1;
 
     private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1];
     private final int[] joined = new int[PARTS];

@@ -185,13 +185,10 @@ final class Crowds {
                                                     * Reel.STRIPES
                                                     / Chunks.COUNT
                                                     % Reel.STRIPES)))) {
-                carry(
-                        box,
-                        of(reel, nowUs),
-                        stripe,
-                        reel.rung(listed.segment()),
-                        Math.min(listed.root(), Tree.LEVELS) - 1,
-                        nowUs);
+                boolean isStalled = reel.isLive() && listed.root() == Reel.STALLED_ROOT;
+                int level = isStalled ? 0 : Math.min(listed.root(), Tree.LEVELS) - 1;
+                carry(box, of(reel, nowUs), stripe, reel.rung(listed.segment()), level, nowUs).isStalled = isStalled;
+                box.stalledUs = isStalled ? nowUs : box.stalledUs;
             }
         }
         if (!box.copies.isEmpty()) {

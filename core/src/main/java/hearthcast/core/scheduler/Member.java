@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.protocol.Times;
 import java.util.List;
 
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
@@ -66,6 +67,7 @@ final class Member {
     List<Carried> copies = List.of();
     int relays;
     long roomBytes;
+    long stalledUs = Times.LONG_AGO;
 
     Member(long id, int index) {
         this.id = id;

@@ -39,6 +39,9 @@ final class Orders {
     /** So many roots are told of a segment in a tick. Thousands at once would hold up the shard's asks. */
     private static final int ANNOUNCED_PER_TICK = 384;
 
+    /** A box that has stalled as a root is the last choice for one for this long. */
+    private static final long STALLED_US = 600_000_000;
+
     private final ServerLink link;
     private final Roster roster;
     private final ShelfIndex index;
@@ -209,9 +212,14 @@ final class Orders {
             List<Carried> relays = tree.level(level);
             for (int left = Math.min(relays.size(), MOST_LOOKED_AT); left > 0; left--) {
                 Carried relay = relays.get(random.nextInt(relays.size()));
-                double score =
-                        relay.box.bytesPerS * relay.box.trust * worth(relay.box, true) / (1 + 0.1 * relay.children);
-                if (score > bestScore && relay.serves(roster, nowUs) && isWithinReach(relay.box, ask)) {
+                double score = relay.box.bytesPerS
+                        * relay.box.trust
+                        * worth(relay.box, true, nowUs)
+                        / (1 + 0.1 * relay.children);
+                if (score > bestScore
+                        && nowUs - relay.box.stalledUs >= STALLED_US
+                        && relay.serves(roster, nowUs)
+                        && isWithinReach(relay.box, ask)) {
                     best = relay;
                     bestScore = score;
                 }
@@ -224,12 +232,12 @@ final class Orders {
         return ask == null || (box.id != ask.home && box.candidates.canConnectTo(ask.candidates));
     }
 
-    /** A copy is worth more the longer that it stays, and an early one if it is easy to reach. */
-    private static double worth(Member box, boolean early) {
+    /** A copy is worth more the longer that it stays, and an early one if it is easy to reach, and itself reaches origins. */
+    private static double worth(Member box, boolean early, long nowUs) {
         Router router = box.candidates.router;
         double reach =
                 !Punching.filtersPorts(router) ? (early ? 2 : 0.3) : early && router == Router.SYMMETRIC ? 0.1 : 1;
-        return reach * StrictMath.pow(box.stays, 4);
+        return (early && nowUs - box.stalledUs < STALLED_US ? 1e-3 : 1) * reach * StrictMath.pow(box.stays, 4);
     }
 
     /** An announced channel may have published nothing yet. */
@@ -263,7 +271,7 @@ final class Orders {
             }
             choices++;
             double score = Float.intBitsToFloat(roster.mark(box.index) & ~Roster.NO_SCORE)
-                    * worth(box, early)
+                    * worth(box, early, nowUs)
                     / (1 + 0.3 * box.copies.size());
             if (score > bestScore) {
                 best = box;

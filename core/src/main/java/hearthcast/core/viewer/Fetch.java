@@ -307,7 +307,7 @@ final class Fetch extends Download {
             return must && waitedUs > leftUs / 4;
         }
         // Waiting for a segment that did not exist yet says nothing about its relays.
-        if (live && !pool.isThin() && nowUs - pool.edge.publishedUs(sequence) < RELAYING_US) {
+        if (live && !pool.isThin() && isOnItsWay(nowUs)) {
             return late || eager;
         }
         return late
@@ -334,6 +334,12 @@ final class Fetch extends Download {
     protected void onTried(boolean wasBusy) {
         busy += wasBusy ? 1 : 0;
         steering.onTried(wasBusy);
+    }
+
+    /** A rung may be published long after the ladder's first, so it also goes by when relays got the last on its own. */
+    private boolean isOnItsWay(long nowUs) {
+        return nowUs - pool.edge.publishedUs(sequence) < RELAYING_US
+                || (Math.abs(nowUs - pool.expectedAtRelaysUs(rung, sequence)) < RELAYING_US && holders() == 0);
     }
 
     /** Until the line has held sources back, what it has carried says nothing of its limit. That may have been just a playlist. */
