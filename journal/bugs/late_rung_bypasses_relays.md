@@ -8,6 +8,8 @@
 
 **Fix.** A shard also announces each rung that comes more than 50 ms after the last, and that ends the root's rest. A viewer waits for a segment within a second of when its relays should get it, going by the last on the same rung.
 
+**A first fix that failed.** That alone passed on the stage, but on real processes boxes then carried none of 72 segments. A real origin leaves it to its store to say that a segment is missing, and had by then counted each early bid as a copy sent. After three, the root ranked below viewers. Such a bid is now taken back. It still counts against the holder's allowance, or a dishonest home could cut others off for free.
+
 **Cost.** A root may get a datagram for each rung, where it got one for each number.
 
-**Test.** `RelaysTest.relaysCarryARungThatIsPublishedSecondsAfterTheLowest`.
+**Test.** `RelaysTest.relaysCarryARungThatIsPublishedSecondsAfterTheLowest` and `aRootKeepsItsRankAtTheOriginAfterAskingTooEarly`.

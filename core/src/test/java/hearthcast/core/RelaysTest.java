@@ -16,6 +16,7 @@ import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Plea;
+import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.FeedDecoder;
@@ -23,6 +24,7 @@ import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.SubscribeDecoder;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -400,6 +402,23 @@ class RelaysTest {
         publish(10, 4_000);
 
         assertThatRelaysCarryTheTopRung();
+    }
+
+    @Test
+    void aRootKeepsItsRankAtTheOriginAfterAskingTooEarly() {
+        origin.leaveEdgesToStore();
+        publish(1, 1_000);
+        Puppet root = new Puppet(stage, BOXES);
+        root.list(LIVE + edge, ask -> ask.flags().forCopy(true));
+        int first = origin.level(root.centralTicket(LIVE + edge + 1, Rank.COPY, 2_500_000));
+
+        for (int tries = 0; tries < 8; tries++) {
+            Ticket early = root.centralTicket(LIVE + edge + 1, Rank.COPY, 2_500_000);
+            assertThat(origin.level(early)).isEqualTo(first);
+            Source.Upload upload = origin.open(early, 0, early.chunks(), () -> {});
+            upload.onMissing();
+            upload.end(Proof.NONE);
+        }
     }
 
     private void assertThatRelaysCarryTheTopRung() {

@@ -137,6 +137,7 @@ final class ScriptedTransport implements Transport, Assembly {
                 stage.path.accept(() -> finish(End.TURNED_AWAY));
             } else if (upload.equals(Source.Upload.MISSING)
                     || (ticket.isCentral() && originLacks.test(ticket.segment()))) {
+                upload.onMissing();
                 upload.end(Proof.NONE);
                 stage.path.accept(() -> finish(End.MISSING));
             } else {

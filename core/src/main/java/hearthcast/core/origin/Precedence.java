@@ -111,7 +111,7 @@ final class Precedence {
         return Rank.SOON.isAbove(claimed) ? Level.IDLE : lowest ? Level.LOWEST_SOON : Level.UPPER_SOON;
     }
 
-    /** Counts a transfer that was taken up, and returns what undoes that if it is cut off. */
+    /** Counts a transfer that was taken up, and returns what undoes that if it is cut off or missing. */
     Runnable onTaken(Level level, Ticket ticket, Reel reel, int first, long nowUs) {
         Pass pass = Pass.behind(ticket);
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;

@@ -1,6 +1,7 @@
 package hearthcast.core.origin;
 
 import hearthcast.protocol.Counters;
+import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.transfer.Honoured;
 import hearthcast.protocol.transfer.Source;
 import java.util.ArrayList;
@@ -50,8 +51,9 @@ final class Sendings {
         return true;
     }
 
-    Source.Upload add(Precedence.Level level, double bytes, Runnable cutOff, long nowUs) {
-        Sending sending = new Sending(level.ordinal(), bytes, cutOff, nowUs);
+    /** At most one of the two tasks runs, once. */
+    Source.Upload add(Precedence.Level level, double bytes, Runnable cutOff, Runnable missing, long nowUs) {
+        Sending sending = new Sending(level.ordinal(), bytes, cutOff, missing, nowUs);
 
         byLevel.get(sending.level).add(sending);
         open.add(sending);
@@ -101,9 +103,11 @@ final class Sendings {
         final int level;
         final long sinceUs;
         double leftBytes;
+        private final Runnable missing;
 
-        Sending(int level, double bytes, Runnable cutOff, long nowUs) {
+        Sending(int level, double bytes, Runnable cutOff, Runnable missing, long nowUs) {
             super(cutOff);
+            this.missing = missing;
             this.level = level;
             leftBytes = bytes;
             sinceUs = nowUs;
@@ -112,6 +116,14 @@ final class Sendings {
         @Override
         public int level() {
             return level;
+        }
+
+        @Override
+        public void onMissing() {
+            if (open.contains(this)) {
+                end(Proof.NONE);
+                missing.run();
+            }
         }
 
         void leave() {

@@ -19,6 +19,9 @@ public interface Source {
          */
         void end(Proof proof);
 
+        /** Call it before {@link #end} if the store turns out to lack the segment. */
+        default void onMissing() {}
+
         /** An origin sends the higher first, and otherwise the older. It never changes. */
         default int level() {
             return 0;

@@ -58,6 +58,11 @@ final class SharedOrigin implements Node, Source {
             }
 
             @Override
+            public void onMissing() {
+                with(_ -> upload.onMissing());
+            }
+
+            @Override
             public int level() {
                 return upload.level();
             }

@@ -80,6 +80,9 @@ final class Response extends Flow implements UploadBytes.Listener {
 
     @Override
     public void onMissing() {
+        if (upload != null) {
+            upload.onMissing();
+        }
         end();
         holder.turnAway(true);
     }
