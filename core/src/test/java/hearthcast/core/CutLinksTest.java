@@ -50,8 +50,9 @@ class CutLinksTest {
     private List<Long> origins;
     private int edge = 100;
 
+    /** With 72, three sites of four are cut off. */
     static IntStream seeds() {
-        return IntStream.range(0, 40);
+        return IntStream.concat(IntStream.range(0, 40), IntStream.of(72));
     }
 
     @ParameterizedTest

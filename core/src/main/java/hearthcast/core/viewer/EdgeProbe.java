@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  */
 final class EdgeProbe {
     /** So many of the region's other schedulers are asked. A whole audience does that while a channel stands still. */
-    private static final int SECOND_OPINIONS = 2;
+    private static final int SECOND_OPINIONS = 4;
 
     private final HomeLink link;
     private final Asker asker;
