@@ -283,6 +283,15 @@ final class LiveFiles {
         return register(reference, placed, content);
     }
 
+    /** Places a segment whose sequence number is used, where only a manifest leads to it. */
+    synchronized Placed placeAside(Reference reference, byte[] content) {
+        Placed placed = new Placed();
+        if (content.length == 0) {
+            placed.pieces.add(inline(content));
+        }
+        return register(reference, placed, content);
+    }
+
     /** Whether this publisher's segments on the track all come after this sequence. */
     synchronized boolean isFree(int track, int sequence) {
         return sequence < lowestSent.getOrDefault(track, 0);
@@ -521,7 +530,7 @@ final class LiveFiles {
         return Math.max(LEAST_RETENTION_MS, playlistMs + GATEWAY_LAG_MS);
     }
 
-    private static String pathOf(String name) {
+    static String pathOf(String name) {
         return name.split("//", 2)[0];
     }
 

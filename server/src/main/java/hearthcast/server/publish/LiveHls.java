@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.publish.LiveFiles.Placed;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +116,21 @@ final class LiveHls implements LiveManifest {
     @Override
     public Set<String> reloaded() {
         return Set.copyOf(media.keySet());
+    }
+
+    @Override
+    public Set<String> reloadedAfter(TitleIndex index) {
+        String published = index.playlists().get(top.file().path());
+        if (multivariant == null || published == null) {
+            return reloaded();
+        }
+        Variants theirs = new Variants();
+        theirs.adopt(PublishedNames.read(top.file().path(), published));
+        return theirs.named(multivariant)
+                .references()
+                .filter(file -> file.kind() == Kind.PLAYLIST)
+                .map(Reference::path)
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.client.hls.TitleIndex;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,11 @@ interface LiveManifest {
 
     /** The paths that players reload: its media playlists, or the MPD. */
     Set<String> reloaded();
+
+    /** The same, as they would be called after this index was adopted. */
+    default Set<String> reloadedAfter(TitleIndex index) {
+        return reloaded();
+    }
 
     /** Whether players could start. With {@code partly}, it is enough that some rendition has a segment. */
     boolean isReady(boolean partly);

@@ -7,6 +7,7 @@ import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Reference.Kind;
 import hearthcast.server.publish.Rendition.Segment;
 import hearthcast.server.source.HttpSource.Stat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,8 @@ final class LivePlaylist {
         CONTINUES,
         /** It is half written, or a cache's old copy, or the encoder has restarted on files that it did not rewrite. */
         BEHIND,
+        /** It ends on a segment of an earlier run or publisher. Only if that lasts has the encoder begun the same again. */
+        OLD,
         RESTARTED
     }
 
@@ -53,11 +56,15 @@ final class LivePlaylist {
     /** A new session lists the last segment that was taken among so many of its newest, if at all. */
     private static final int NEAR_EDGE = 4;
 
+    /** Before a playlist's path, the note with its newest segment's track, sequence there, and number at the encoder. */
+    private static final String EDGE_NOTE = "edge ";
+
     private final LiveTitle title;
     private final Watched file;
     private final LiveTrack track;
     private final LiveWindow window;
     private final LiveHistory history;
+    private final LivePast past;
     private final LiveTitle.Trouble trouble;
     private final LiveNumbers numbers = new LiveNumbers();
 
@@ -65,6 +72,9 @@ final class LivePlaylist {
     private volatile boolean isHurried;
     private volatile boolean listsPlaylists;
     private volatile Standing standing;
+
+    /** It changes with the window, under that one's lock. */
+    private @Nullable String edgeNote;
 
     private @Nullable Playlist latest;
     private List<Segment> listed = List.of();
@@ -110,6 +120,7 @@ final class LivePlaylist {
         this.track = new LiveTrack(title, file.file().path(), isBeside);
         this.window = new LiveWindow(title);
         this.history = new LiveHistory(title, track, window);
+        this.past = new LivePast(track::tryRead);
         this.trouble = title.new Trouble();
         this.entrance = file.file();
         this.standing = standing(0);
@@ -150,20 +161,32 @@ final class LivePlaylist {
     }
 
     String render(boolean over, int paceMs) {
-        return window.render(over, paceMs);
+        synchronized (window) {
+            if (edgeNote != null) {
+                title.notes.put(EDGE_NOTE + path(), edgeNote);
+            }
+            return window.render(over, paceMs);
+        }
     }
 
     /** Starts from the text that another publisher gave players. */
     void adopt(String published, Adoption from) {
-        window.adopt(path(), published, from.leap());
+        window.adopt(path(), published, from.leap()).forEach(past::add);
         leaps = from.leap() != null;
         missedMs = from.missedMs();
         Placed newest = window.newest();
-        if (newest != null) {
+        edgeNote = from.index().notes().get(EDGE_NOTE + path());
+        if (edgeNote != null) {
+            long[] fields = Arrays.stream(edgeNote.split(" "))
+                    .mapToLong(Long::parseLong)
+                    .toArray();
+            track.adopt((int) fields[0], (int) fields[1]);
+            past.renumber(fields[2]);
+        } else if (newest != null) {
             track.adopt(newest);
-            adopted = true;
-            standing = standing(0);
         }
+        adopted = edgeNote != null || newest != null;
+        standing = standing(0);
     }
 
     /** Tells whether the encoder has written anything. */
@@ -177,9 +200,8 @@ final class LivePlaylist {
         if (track.isDenied()) {
             file.onDenied();
         }
-        Playlist read = file.poll(
-                nowMs,
-                content -> numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports)), track.newest()));
+        Playlist read =
+                file.poll(nowMs, content -> numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports))));
         // Tokens change the text of a playlist that says nothing new.
         boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
         changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next));
@@ -194,7 +216,7 @@ final class LivePlaylist {
             course = Course.RESTARTED;
         }
         Playlist source = latest;
-        if (takes && source != null && course != Course.BEHIND) {
+        if (takes && source != null && !isBehind()) {
             changed |= Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs)));
         }
         standing = standing(nowMs);
@@ -240,10 +262,16 @@ final class LivePlaylist {
         moved |= file.hasMoved();
         paused |= file.isStalled(nowMs);
         course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
-        behindSinceMs = course == Course.BEHIND ? Math.min(behindSinceMs, nowMs) : Long.MAX_VALUE;
-        resumeAt = course == Course.RESTARTED && moved && !adopted ? findNewest() : -1;
+        if ((course == Course.RESTARTED || first == next) && isOldCopy(nowMs)) {
+            course = Course.OLD;
+        }
+        continuesAdopted = adopted && !listed.isEmpty() ? course != Course.RESTARTED : continuesAdopted;
+        behindSinceMs = isBehind() ? Math.min(behindSinceMs, nowMs) : Long.MAX_VALUE;
+        resumeAt = course == Course.RESTARTED && moved && !adopted ? past.findNext(first, listed, NEAR_EDGE) : -1;
         long last = first + listed.size() - 1;
-        if (!listed.isEmpty() && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
+        if (!listed.isEmpty()
+                && course != Course.OLD
+                && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
             edge = last;
             file.onNews(usualMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
         }
@@ -251,6 +279,10 @@ final class LivePlaylist {
             sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
             newestListed = last;
         }
+    }
+
+    private boolean isBehind() {
+        return course == Course.BEHIND || course == Course.OLD;
     }
 
     /** The median duration. */
@@ -290,7 +322,7 @@ final class LivePlaylist {
     private boolean take(Playlist source, long nowMs) {
         boolean restarted = course == Course.RESTARTED;
         long from = restarted && adopted ? firstMissed() : restarted ? first : Math.max(first, next);
-        from = restarted ? Math.max(from, resumeAt) : from;
+        from = restarted ? Math.clamp(resumeAt, from, first + listed.size()) : from;
         int stale = ended
                 ? 0
                 : LiveBacklog.stale(listed.subList((int) (from - first), listed.size()), restarted || next < 0);
@@ -320,14 +352,25 @@ final class LivePlaylist {
         }
         boolean hasNews = !ready.isEmpty() || window.hasUnshown();
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
-        Long added = adopted ? null : title.seams.addedFor(path(), from, first + listed.size() - 1, segmentMs);
-        LiveWindow.Seam seam =
-                window.update(source, tags, taken, restarted, next, added, title.seams.owedBy(path(), sightedMs));
-        title.seams.onSeam(path(), seam, window.discontinuities(), nowMs);
-        if (!taken.isEmpty()) {
-            taken.getLast().date = window.newestDate();
-            title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
+        long last = first + listed.size() - 1;
+        // Fetched playlists are taken side by side, and each has to see what the one before it has counted.
+        synchronized (title.seams) {
+            Long added = adopted ? null : title.seams.addedFor(path(), from, last, segmentMs);
+            LiveWindow.Seam seam;
+            synchronized (window) {
+                seam = window.update(
+                        source, tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));
+                edgeNote = taken.isEmpty()
+                        ? edgeNote
+                        : track.track() + " " + taken.getLast().sequence + " " + taken.getLast().number;
+            }
+            title.seams.onSeam(path(), seam, new LiveSeams.Skip(past.next(), from), window.discontinuities(), nowMs);
+            if (!taken.isEmpty()) {
+                taken.getLast().date = window.newestDate();
+                title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
+            }
         }
+        taken.forEach(one -> past.add(new LivePast.Had(one.number, one.segment.reference(), one.placed, false)));
         if (restarted) {
             title.notices.accept(
                     entrance.shown() + " started over or skipped ahead; players will see a discontinuity or a jump");
@@ -358,7 +401,7 @@ final class LivePlaylist {
             return hasSegments() || next >= 0 ? Course.BEHIND : Course.CONTINUES;
         }
         if (adopted) {
-            return leaps ? Course.RESTARTED : findAdopted();
+            return leaps ? Course.RESTARTED : findAdopted(nowMs);
         }
         if (next < 0 || first == next) {
             return Course.CONTINUES;
@@ -445,25 +488,27 @@ final class LivePlaylist {
     }
 
     /** If this encoder wrote the last segment that players got, they can carry on without noticing. */
-    private Course findAdopted() {
-        long after = findNewest();
-        next = after < 0 ? next : after;
-        continuesAdopted = after >= 0 || next == first;
-        return continuesAdopted ? Course.CONTINUES : Course.RESTARTED;
+    private Course findAdopted(long nowMs) {
+        if (first + listed.size() < past.next() && isOldCopy(nowMs)) {
+            return Course.OLD;
+        }
+        long after = past.findNext(first, listed, moved ? NEAR_EDGE : 0);
+        if (after >= 0) {
+            next = after;
+            past.renumber(after - 1);
+        }
+        if (after > first + listed.size()) {
+            return Course.OLD;
+        }
+        return after >= 0 || next == first ? Course.CONTINUES : Course.RESTARTED;
     }
 
-    /** The number after that of the last segment that players got, if it is listed, or else -1. */
-    private long findNewest() {
-        Placed newest = window.newest();
-        for (int i = listed.size() - 1; newest != null && i >= 0; i--) {
-            Reference file = listed.get(i).reference();
-            Content content = file != null && (window.endsWith(file) || (moved && i >= listed.size() - NEAR_EDGE))
-                    ? track.tryRead(file)
-                    : null;
-            if (content != null && newest.seemsToBegin(content.bytes())) {
-                return first + i + 1;
-            }
+    /** A file on this machine goes back only if it was another publisher's source too, which was ahead. */
+    private boolean isOldCopy(long nowMs) {
+        if (listed.isEmpty() || (adopted && leaps) || nowMs - (long) MOST_LAG * segmentMs >= behindSinceMs) {
+            return false;
         }
-        return -1;
+        LivePast.Had end = past.findEnd(first, listed, first == next);
+        return end != null && (file.isFetched() || end.isAdopted());
     }
 }

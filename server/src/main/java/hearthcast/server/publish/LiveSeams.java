@@ -14,6 +14,19 @@ final class LiveSeams {
     /** A playlist's newest segment: the encoder's number, what is added to its count, and when it was taken. */
     record Edge(long number, long added, long takenMs) {}
 
+    /** The count of discontinuities to come up to, and the encoder's number from which on. */
+    record Owed(long discontinuities, long from) {
+        static final Owed NOTHING = new Owed(0, 0);
+    }
+
+    /** The encoder's number that a playlist was to take next, and the one that it went on with. */
+    record Skip(long from, long to) {
+        /** A sibling may be a segment or two behind. */
+        boolean passes(long number) {
+            return from >= 0 && from < to && number >= from - 2 && number <= to;
+        }
+    }
+
     private final Map<String, Edge> edges = new HashMap<>();
 
     /** How many restarts each playlist has counted, the most that any has, and since when. */
@@ -22,22 +35,31 @@ final class LiveSeams {
     private int most;
     private long mostSinceMs;
     private long mostDiscontinuities;
+    private Skip mostSkip = new Skip(0, 0);
 
     /**
-     * The count of discontinuities to come up to, or 0. A playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
-     * own. One that listed its newest segment before that may be about to restart too.
+     * A playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
+     * own. One that listed its newest segment before that may be about to restart too. One that still lists what the other
+     * has missed counts it at the same segment.
+     *
+     * @param from the number that it takes next
+     * @param last the last that it lists
      */
-    synchronized long owedBy(String path, long sightedMs) {
-        return counted.getOrDefault(path, 0) < most && sightedMs > mostSinceMs ? mostDiscontinuities : 0;
+    synchronized Owed owedBy(String path, long from, long last, long sightedMs) {
+        boolean listsSkipped = mostSkip.passes(from) && last + 2 >= mostSkip.to;
+        return counted.getOrDefault(path, 0) < most && (listsSkipped || sightedMs > mostSinceMs)
+                ? new Owed(mostDiscontinuities, listsSkipped ? mostSkip.to : 0)
+                : Owed.NOTHING;
     }
 
-    synchronized void onSeam(String path, LiveWindow.Seam seam, long discontinuities, long nowMs) {
+    synchronized void onSeam(String path, LiveWindow.Seam seam, Skip skip, long discontinuities, long nowMs) {
         int count = seam == LiveWindow.Seam.JOINED
                 ? most
                 : counted.getOrDefault(path, 0) + (seam == LiveWindow.Seam.MARKED ? 1 : 0);
         counted.put(path, count);
         mostSinceMs = count > most ? nowMs : mostSinceMs;
         mostDiscontinuities = count > most ? discontinuities : mostDiscontinuities;
+        mostSkip = count > most ? skip : mostSkip;
         most = Math.max(most, count);
     }
 

@@ -80,7 +80,7 @@ final class LiveSource {
     /** Whether some player of that index would find its playlist or MPD here, and none a playlist of another kind. */
     boolean canFollow(TitleIndex index) {
         List<String> texts = manifests.values().stream()
-                .flatMap(manifest -> manifest.reloaded().stream())
+                .flatMap(manifest -> manifest.reloadedAfter(index).stream())
                 .flatMap(path -> Stream.ofNullable(index.playlists().get(path)))
                 .toList();
         return !texts.isEmpty() && texts.stream().noneMatch(text -> text.contains("#EXT-X-STREAM-INF:"));

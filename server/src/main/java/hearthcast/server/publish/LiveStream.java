@@ -403,6 +403,7 @@ public final class LiveStream {
                 .filter(rung -> rung.track() < offeredTracks)
                 .toList();
         Map<String, String> notes = new HashMap<>(live.files.notes());
+        notes.putAll(live.notes);
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         lastIndex = new TitleIndex(
                 entries().getFirst(),

@@ -8,6 +8,8 @@ import java.time.InstantSource;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,20 @@ import org.jspecify.annotations.Nullable;
  * each ladder keeps the difference between its sequence numbers and the encoder's, and a rung that starts takes it up.
  */
 final class LiveTitle {
-    /** The most fillers that keeping a rung in step is worth, and room for one that starts behind the first. */
+    /** The most fillers that coming back into step with other rungs is worth. */
+    static final int MOST_FILLERS = 1024;
+
+    /** A rung fills a skip of so many numbers, since another may still list them. Past ten minutes' worth, all skip. */
+    private static final int MOST_SKIPPED = 320;
+
+    /** The same for a track that is no rung, and room for a rung that starts behind the first. */
     private static final int SLACK = 16;
 
     /** In all the windows together, which keeps an index within what a small box has memory for. */
     private static final int MOST_SEGMENTS = 50_000;
+
+    /** A track may be in a ladder of each manifest. */
+    private record Place(String ladder, int track) {}
 
     final PackageFiles source;
     final LiveFiles files = new LiveFiles();
@@ -33,7 +44,11 @@ final class LiveTitle {
     final Consumer<String> notices;
     final InstantSource calendar;
 
+    /** What the manifests that were last rendered leave for a successor. */
+    final Map<String, String> notes = new ConcurrentHashMap<>();
+
     private final Map<String, Long> offsets = new HashMap<>();
+    private final Map<Place, Long> offsetsOfRungs = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
 
@@ -124,24 +139,58 @@ final class LiveTitle {
         return tracks++;
     }
 
-    /** The sequence number for the encoder's segment {@code number}, with which a run starts on this track. */
-    synchronized int startRun(int track, String ladder, long number) {
+    /**
+     * The sequence number for the encoder's segment {@code number}, with which a run starts on this track.
+     *
+     * @param last the newest that it has at hand
+     */
+    synchronized int startRun(int track, String ladder, boolean fillsSkips, long number, long last) {
+        return joinRun(track, ladder, fillsSkips, number, last).orElseGet(() -> {
+            int next = files.nextSequence(track);
+            int ladderNext = nextSequence(ladder);
+            int sequence = ladderNext == 0
+                    ? (int) Math.min(number, (long) SLACK + earlier)
+                    : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
+            onSequence(track, ladder, number, sequence);
+            return sequence;
+        });
+    }
+
+    /** The same for a track that would carry another publisher's run on at {@code sequence}. A shorter window may have begun a new one. */
+    synchronized int resumeRun(int track, String ladder, long number, long last, int sequence) {
+        boolean isApart = offsets.getOrDefault(ladder, sequence - number) != sequence - number;
+        int at = isApart ? joinRun(track, ladder, false, number, last).orElse(sequence) : sequence;
+        onSequence(track, ladder, number, at);
+        return at;
+    }
+
+    /** Where the ladder has this segment. If the rung reaches further back than the one that began the run, it has used that number. */
+    private OptionalInt joinRun(int track, String ladder, boolean fillsSkips, long number, long last) {
         ladders.put(track, ladder);
+        Long offset = offsets.get(ladder);
+        if (offset == null) {
+            return OptionalInt.empty();
+        }
         int next = files.nextSequence(track);
-        int ladderNext = ladders.keySet().stream()
-                .filter(other -> ladder.equals(ladders.get(other)))
+        // The first rung may have its number, and have placed nothing yet.
+        int most = next == 0
+                ? Math.max(nextSequence(ladder), SLACK + earlier) + SLACK
+                : Math.min(nextSequence(ladder) + (fillsSkips ? MOST_SKIPPED : SLACK), next + MOST_FILLERS);
+        boolean follows =
+                next > 0 && !offset.equals(offsetsOfRungs.get(new Place(ladder, track))) && last + offset >= next - 2;
+        if (number + offset > most || (number + offset < next && !follows)) {
+            return OptionalInt.empty();
+        }
+        offsetsOfRungs.put(new Place(ladder, track), offset);
+        return OptionalInt.of((int) (number + offset));
+    }
+
+    private int nextSequence(String ladder) {
+        return ladders.keySet().stream()
+                .filter(track -> ladder.equals(ladders.get(track)))
                 .mapToInt(files::nextSequence)
                 .max()
                 .orElse(0);
-        long inStep = offsets.containsKey(ladder) ? number + offsets.getOrDefault(ladder, 0L) : -1;
-        if (inStep >= next && inStep <= (next == 0 ? ladderNext : next) + SLACK) {
-            return (int) inStep;
-        }
-        int sequence = ladderNext == 0
-                ? (int) Math.min(number, (long) SLACK + earlier)
-                : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
-        onSequence(track, ladder, number, sequence);
-        return sequence;
     }
 
     /** Whether no viewer can step to this track, or from it, so that its numbers need not stay in step. */
@@ -152,5 +201,6 @@ final class LiveTitle {
     synchronized void onSequence(int track, String ladder, long number, int sequence) {
         ladders.put(track, ladder);
         offsets.put(ladder, sequence - number);
+        offsetsOfRungs.put(new Place(ladder, track), sequence - number);
     }
 }

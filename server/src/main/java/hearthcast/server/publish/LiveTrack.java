@@ -44,9 +44,6 @@ final class LiveTrack {
     /** After a look that led to nothing being taken, unless it only found that a file is not there yet. */
     private static final long RETRY_MS = 100;
 
-    /** The most fillers that coming back into step is worth. */
-    private static final int MOST_FILLERS = 1024;
-
     /** A fetched file costs a request to look at again, and only the newest few may have been listed unfinished. */
     private static final int RECHECKED = 3;
 
@@ -124,6 +121,10 @@ final class LiveTrack {
     private volatile int track = Track.NONE;
     private volatile boolean hasHadSegments;
     private int sequence = -1;
+
+    /** Those before it were used when this run began. */
+    private int firstFree;
+
     private volatile @Nullable Grade grade;
     private volatile boolean isSound;
     private volatile FileRole role = FileRole.SEGMENT;
@@ -175,6 +176,15 @@ final class LiveTrack {
             sequence = newest.first().sequence();
             hasHadSegments = true;
         }
+    }
+
+    /** The same, if that publisher has said where it was. */
+    void adopt(int itsTrack, int newest) {
+        track = itsTrack;
+        sequence = newest;
+        firstFree =
+                title.files.newestOn(track).map(piece -> piece.sequence() + 1).orElse(0);
+        hasHadSegments = true;
     }
 
     @Nullable
@@ -322,13 +332,21 @@ final class LiveTrack {
         NavigableMap<Long, Taken> next = newRun ? new TreeMap<>() : new TreeMap<>(run);
         if (shared != null && shared.first().track() == track && shared.first().sequence() > sequence) {
             sequence = shared.first().sequence() - 1;
+            firstFree = 0;
         } else if (step != null && own.size() == ready.size() && canReach(step)) {
             sequence = step.sequence - 1;
             title.onSequence(track, ladder, step.number, step.sequence);
-        } else if (newRun || sequence < 0) {
-            sequence = title.startRun(track, ladder, own.getFirst().number) - 1;
-        } else if (run.isEmpty()) {
+        } else if (newRun || !hasHadSegments) {
+            firstFree = title.files.nextSequence(track);
+            sequence = title.startRun(
+                            track, ladder, grade != null && !hasTimeline, own.getFirst().number, own.getLast().number)
+                    - 1;
+        } else if (run.isEmpty() && hasTimeline) {
             title.onSequence(track, ladder, own.getFirst().number, sequence + 1);
+        } else if (run.isEmpty()) {
+            int at = title.resumeRun(track, ladder, own.getFirst().number, own.getLast().number, sequence + 1);
+            firstFree = at <= sequence ? title.files.nextSequence(track) : firstFree;
+            sequence = at - 1;
         }
         List<Taken> taken = own.stream().map(this::take).toList();
         taken.forEach(one -> next.put(one.number, one));
@@ -342,7 +360,7 @@ final class LiveTrack {
 
     private boolean canReach(Step step) {
         int next = title.files.nextSequence(track);
-        return next == 0 || (step.sequence >= next && step.sequence - next <= MOST_FILLERS);
+        return next == 0 || (step.sequence >= next && step.sequence - next <= LiveTitle.MOST_FILLERS);
     }
 
     /**
@@ -494,7 +512,9 @@ final class LiveTrack {
         Placed placed = null;
         sequence++;
         if (ready.content != null && file != null) {
-            placed = title.files.placeSegment(file, ready.content.bytes(), track, sequence);
+            placed = sequence < firstFree
+                    ? title.files.placeAside(file, ready.content.bytes())
+                    : title.files.placeSegment(file, ready.content.bytes(), track, sequence);
             sequence = placed.first().track() == track ? placed.first().sequence() : sequence;
         } else {
             title.files.fill(track, sequence + 1);

@@ -171,16 +171,6 @@ final class LiveWindow {
         return !filled.isEmpty();
     }
 
-    /** Whether the newest segment has this name. A fetched one may have had another token before it. */
-    boolean endsWith(Reference file) {
-        Entry entry = newestEntry();
-        Reference own = entry == null ? null : entry.segment.reference();
-        String path = own == null ? "" : own.path().split("//", 2)[0];
-        return own != null
-                && own.offset() == file.offset()
-                && (file.url() == null ? path.equals(file.path()) : ("/" + path).endsWith("/" + file.name()));
-    }
-
     /**
      * Places the keys and maps, by line, of a playlist whose segments {@code from} to {@code until} are about to be taken.
      *
@@ -204,7 +194,7 @@ final class LiveWindow {
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
      * @param added what the title's other playlists add to the encoder's count of discontinuities, if a new run is to follow them
-     * @param owed the count of discontinuities that another playlist's restart has brought, if this one has yet to follow, or 0
+     * @param owed what another playlist's restart has brought, if this one has yet to follow
      */
     synchronized Seam update(
             Playlist source,
@@ -213,7 +203,7 @@ final class LiveWindow {
             boolean restarted,
             long until,
             @Nullable Long added,
-            long owed) {
+            LiveSeams.Owed owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Entry> older = new ArrayList<>(carried);
         int runLength = run.size();
@@ -348,8 +338,8 @@ final class LiveWindow {
         return left;
     }
 
-    /** Starts from the text that another publisher gave players, whose files have been adopted. */
-    void adopt(String path, String text, @Nullable Leap ahead) {
+    /** Starts from the text that another publisher gave players, whose files have been adopted, and returns its segments. */
+    List<LivePast.Had> adopt(String path, String text, @Nullable Leap ahead) {
         Playlist published = PublishedNames.read(path, text);
         long number = published.number("EXT-X-MEDIA-SEQUENCE");
         Map<Integer, Listed> placedTags = new HashMap<>();
@@ -372,6 +362,9 @@ final class LiveWindow {
         spliced = !carried.isEmpty();
         leap = ahead;
         targetDurationS = published.number("EXT-X-TARGETDURATION");
+        return carried.stream()
+                .map(entry -> new LivePast.Had(entry.sequence, entry.segment.reference(), entry.uri.placed, true))
+                .toList();
     }
 
     /**
@@ -523,7 +516,7 @@ final class LiveWindow {
         private final LiveTags.Placing placedTags;
         private List<Listed> mapKeys = List.of();
         private List<Entry> fillers = List.of();
-        private long owed;
+        private LiveSeams.Owed owed = LiveSeams.Owed.NOTHING;
         private Seam seam = Seam.NONE;
 
         /** By the encoder's number; null for a gap. */
@@ -634,12 +627,13 @@ final class LiveWindow {
         private Entry newEntry(Item item) {
             Entry last = before;
             long inStep = sourceDiscontinuities + (added == null ? 0 : added);
-            boolean marks = restarted || (last != null && last.discontinuities < owed && !discontinuous);
+            long due = restarted || sourceSequence >= owed.from() ? owed.discontinuities() : 0;
+            boolean marks = restarted || (last != null && last.discontinuities < due && !discontinuous);
             boolean isSeam = discontinuous || marks;
             // Its own encoder may have marked the same restart.
-            boolean isLevel = last == null || (owed > 0 && last.discontinuities + (discontinuous ? 1 : 0) >= owed);
+            boolean isLevel = last == null || (due > 0 && last.discontinuities + (discontinuous ? 1 : 0) >= due);
             seam = last != null && marks ? Seam.MARKED : isLevel ? Seam.JOINED : seam;
-            owed = marks || isLevel ? 0 : owed;
+            owed = marks || isLevel ? LiveSeams.Owed.NOTHING : owed;
             long sequence = last == null ? sourceSequence : last.sequence + 1;
             long count = last == null ? Math.max(inStep, isSeam ? 1 : 0) : last.discontinuities + (isSeam ? 1 : 0);
             if (last != null && restarted && added != null) {
