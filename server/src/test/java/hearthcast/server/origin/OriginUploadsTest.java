@@ -314,11 +314,15 @@ class OriginUploadsTest {
     @Test
     void aPublisherWhoseFileIsOutOfDateUsesTheOriginsOfTheDirectory() throws Exception {
         Path copy = folder.resolve("publisher");
-        try (Stream<Path> tree = Files.walk(cluster.dir.path())) {
-            for (Path path : tree.filter(
-                            one -> !one.startsWith(cluster.dir.path().resolve("data")))
-                    .toList()) {
-                Files.copy(path, copy.resolve(cluster.dir.path().relativize(path)));
+        Files.createDirectory(copy);
+        // The servers' data changes all the time, so is not even listed.
+        try (var entries = Files.newDirectoryStream(cluster.dir.path(), entry -> !entry.endsWith("data"))) {
+            for (Path entry : entries) {
+                try (Stream<Path> tree = Files.walk(entry)) {
+                    for (Path path : tree.toList()) {
+                        Files.copy(path, copy.resolve(cluster.dir.path().relativize(path)));
+                    }
+                }
             }
         }
         String text = Files.readString(copy.resolve("cluster.toml"));

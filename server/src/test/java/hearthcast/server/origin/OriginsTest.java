@@ -17,6 +17,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.server.control.BusyFolder;
 import hearthcast.server.publish.ClusterDestination;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.EditionUpload;
@@ -51,7 +52,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -825,10 +825,6 @@ class OriginsTest {
     }
 
     private static long bytesUnder(Path root) throws IOException {
-        try (Stream<Path> tree = Files.walk(root)) {
-            return tree.filter(Files::isRegularFile)
-                    .mapToLong(file -> file.toFile().length())
-                    .sum();
-        }
+        return BusyFolder.read(root).values().stream().mapToLong(String::length).sum();
     }
 }
