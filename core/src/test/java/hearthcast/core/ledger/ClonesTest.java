@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each proved lease is paid once, whichever copy of a box's disk sends it. */
 class ClonesTest {
@@ -153,6 +154,17 @@ class ClonesTest {
         world.run(60 * SECOND);
 
         assertThat(world.accounts.receipts()).isEqualTo(2 + OpenStarts.MOST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until both are credited, each clone sees just what a lone box sees",
+            withExceptions = AssertionError.class)
+    void ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends() {
+        Box other = box.cloneAt(20);
+        world.run(12 * SECOND);
+
+        assertThat(box.outbox.standsBack() || other.outbox.standsBack()).isTrue();
     }
 
     /** Empty, and aware that it should not be. */
