@@ -16,4 +16,4 @@
 
 **Test.** `ReturnPassesTest`, `KeyRotationTest.everyKeyIsRetiredWithoutLosingAHomeOrATitle`.
 
-**Cost.** The thief of a control host is now shut out of the epochs that it had only by `--retire --stolen`, which the manual already asked for. `join.json` grows by about 150 bytes for each directory key.
+**Cost.** A new directory key no longer shuts its thief out by itself. A second reader found that this left no way to void passes without expiring honest receipts, so `--directory-key --stolen` seals nothing. `join.json` grows by about 150 bytes for each directory key.

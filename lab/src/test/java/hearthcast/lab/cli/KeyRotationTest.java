@@ -46,6 +46,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacing the keys that homes know. The operator's folder is not the servers', so nothing arrives by sharing a disk. */
 @Timeout(240)
@@ -193,6 +195,21 @@ class KeyRotationTest {
             eventually("it is mended", () -> problems.call().isEmpty());
             assertThat(origins.read(SEGMENT).content()).hasSize(1_000);
             assertThat(origins.stock(0)).containsExactlyInAnyOrder(SEGMENT, SEGMENT + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDirectoryKeysPassesOutlastItUnlessItWasStolen(boolean stolen) throws Exception {
+        try (TestCluster cluster = new TestCluster(temp.resolve("servers"))) {
+            operator = cluster.dir().path();
+
+            run("rotate-keys", "--directory-key", "--force", "--stolen=" + stolen)
+                    .output();
+
+            Rotation last = cluster.control().listing().settings().rotations().getLast();
+            assertThat(last.step()).isEqualTo(Rotation.Step.RETIRE);
+            assertThat(last.publicKey().isEmpty()).as("nothing is sealed").isEqualTo(stolen);
         }
     }
 

@@ -84,7 +84,8 @@ public final class KeyCommands {
         @Option(
                 names = "--stolen",
                 description =
-                        "With --retire: no home returns with an earlier epoch's key, and the ledger stops crediting its receipts.")
+                        "With --retire: no home returns with an earlier epoch's key, and the ledger stops crediting its receipts."
+                                + " With --directory-key: voids the passes that the old key made.")
         boolean stolen;
 
         @Option(
@@ -184,8 +185,9 @@ public final class KeyCommands {
                     > 1) {
                 throw new BadInput("replace one key at a time");
             }
-            if (stolen || command.commandLine().getParseResult().hasMatchedOption("--over-s")) {
-                throw new BadInput("--stolen and --over-s go only with master keys");
+            if ((stolen && !directoryKey)
+                    || command.commandLine().getParseResult().hasMatchedOption("--over-s")) {
+                throw new BadInput("--over-s goes only with master keys, and --stolen with those or --directory-key");
             }
             if (retire && !manifestKey) {
                 throw new BadInput("leave out --retire: replacing this key retires the earlier one");
@@ -193,7 +195,7 @@ public final class KeyCommands {
             KeyKind kind = certificate ? KeyKind.CERTIFICATE : directoryKey ? KeyKind.DIRECTORY : KeyKind.MANIFEST;
             try (AdminClient client = AdminClient.operator(cluster)) {
                 KeyReplacement replacement = new KeyReplacement(this, cluster, control, client, kind, force);
-                return retire ? replacement.retireManifestKeys() : replacement.replace();
+                return retire ? replacement.retireManifestKeys() : replacement.replace(stolen);
             }
         }
 

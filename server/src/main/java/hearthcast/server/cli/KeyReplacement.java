@@ -74,7 +74,7 @@ final class KeyReplacement {
     }
 
     /** Earlier manifest keys stay accepted, since boxes hold what they signed. Other kinds are retired at once. */
-    int replace() throws IOException {
+    int replace(boolean stolen) throws IOException {
         ClusterSpec spec = control.listing().settings().spec();
         requireReady("is down, or runs a version that cannot rotate keys", lacking(spec.servers(), _ -> true));
         boolean onlyRetire =
@@ -111,7 +111,7 @@ final class KeyReplacement {
         awaitServers();
         take(
                 Rotation.Step.RETIRE,
-                kind == KeyKind.DIRECTORY
+                kind == KeyKind.DIRECTORY && !stolen
                         ? SealedPassKeys.seal(
                                 cluster, control.listing().settings().keys())
                         : new byte[0]);
