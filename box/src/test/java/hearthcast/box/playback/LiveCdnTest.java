@@ -280,6 +280,29 @@ class LiveCdnTest extends CdnStage {
     }
 
     @Test
+    void anOutageWhileThePastIsFilledInLeavesNoHoles() throws Exception {
+        cdn.script = ask -> nowMs > START_MS + 500 && nowMs < START_MS + 20_000
+                ? status(503)
+                : ask.name().equals("v.m3u8")
+                        ? ok(window(0, (int) (nowMs / 2000) - 399, "", n -> "s-" + n + ".ts"))
+                        : segment(ask);
+        start("/v.m3u8");
+        run(40);
+
+        assertThat(track(0)).startsWith("video 400").doesNotContain("\0");
+    }
+
+    @Test
+    void oneKeyWhoseTagIsRepeatedCutsNothingOffALongWindow() throws Exception {
+        String key = "\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k-2.key\",IV=0x";
+        cdn.script = ask ->
+                ask.name().equals("v.m3u8") ? ok(window(0, 101, "", n -> "s-" + n + ".ts" + key + n)) : segment(ask);
+        start("/v.m3u8");
+
+        assertThat(playlist("v.m3u8")).contains("MEDIA-SEQUENCE:400\n");
+    }
+
+    @Test
     void aLongWindowBeginsAfterAKeyThatIsGoneAndKeepsAGapForASegmentThatIs() throws Exception {
         String head = """
                 #EXT-X-PROGRAM-DATE-TIME:2026-01-01T01:00:00.000+0100

@@ -10,6 +10,9 @@ import hearthcast.server.publish.LiveChannel.State;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -105,6 +108,24 @@ class LiveChangesTest extends ChannelStage {
 
         assertThat(states).containsEntry(channel, State.PUBLISHING);
         assertThat(cluster.text("tv/900-3.m4s")).isEqualTo("a 900 3");
+    }
+
+    @Test
+    void thePastOfAnEventInOneGrowingFileIsFilledIn() throws Exception {
+        Path file = Files.writeString(encoder.folder.resolve("all.m4s"), "pictures".repeat(200));
+        StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        for (int segment = 0; segment < 200; segment++) {
+            playlist.append("#EXTINF:2,\n#EXT-X-BYTERANGE:8@" + 8 * segment + "\nall.m4s\n");
+        }
+        encoder.write("v.m3u8", playlist.toString());
+        start(encoder, "v.m3u8", false);
+        pass(STEP_MS);
+
+        Files.writeString(file, "pictures", StandardOpenOption.APPEND);
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(2)));
+        pass(10_000);
+
+        assertThat(text("v.m3u8")).contains("8@0\n").doesNotContain("#EXT-X-GAP");
     }
 
     @Test

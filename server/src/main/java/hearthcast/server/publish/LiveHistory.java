@@ -31,7 +31,7 @@ final class LiveHistory {
     private static final int LOCAL_TURN = 64;
     private static final int FETCHED_TURN = 2;
 
-    /** A source that fails is asked again a segment later, and after so many tries the gap stays. */
+    /** A source that fails is asked again a segment later, and the gap stays after so many tries at which it gave its newest. */
     private static final int TRIES = 3;
 
     private final LiveTitle title;
@@ -47,6 +47,9 @@ final class LiveHistory {
     /** No file that is owed was written later, by this clock or that of the file system. */
     private long listedMs;
 
+    /** By path, the sizes of the newest files then. One that holds many segments goes on growing. */
+    private final Map<String, Long> listedBytes = new HashMap<>();
+
     private long retryMs = Long.MIN_VALUE;
     private int failures;
 
@@ -60,7 +63,7 @@ final class LiveHistory {
     long reach(Playlist source, long from) {
         long number = source.number("EXT-X-MEDIA-SEQUENCE") + source.segments().size();
         Map<String, Long> nextOfRole = new HashMap<>();
-        int tags = 0;
+        Set<String> files = new HashSet<>();
         for (Item item : source.items().reversed()) {
             if (item.line().isUri()) {
                 number--;
@@ -70,7 +73,10 @@ final class LiveHistory {
                     && (item.reference() != null || item.line().tag().equals("EXT-X-KEY"))) {
                 Long until = nextOfRole.put(LiveTags.role(item.line()), number);
                 Reference file = item.reference();
-                if (until != null && file != null && (++tags > MOST_TAGS || !canPlace(file))) {
+                if (until != null
+                        && file != null
+                        && files.add(file.path() + "@" + file.offset())
+                        && (files.size() > MOST_TAGS || !canPlace(file))) {
                     return until;
                 }
             }
@@ -89,6 +95,12 @@ final class LiveHistory {
                 .flatMap(one -> Stream.ofNullable(one.stat))
                 .mapToLong(Stat::modifiedMs)
                 .reduce(System.currentTimeMillis(), Math::max);
+        for (Taken one : taken) {
+            Reference file = one.segment.reference();
+            if (file != null && one.stat != null) {
+                listedBytes.put(file.path(), one.stat.size());
+            }
+        }
         return Stream.concat(owed.stream(), taken.stream()).toList();
     }
 
@@ -121,7 +133,7 @@ final class LiveHistory {
             Reference file = segment.reference();
             Content content = file == null ? null : track.tryRead(file);
             boolean isFetched = file != null && file.url() != null;
-            if (content == null && isFetched && !segment.optional() && ++failures < TRIES) {
+            if (content == null && isFetched && !segment.optional() && (!givesNewest(listed) || ++failures < TRIES)) {
                 retryMs = nowMs + segment.durationMs();
                 break;
             }
@@ -129,7 +141,7 @@ final class LiveHistory {
             title.files.setOwed(track.track(), owes());
             failures = 0;
             most = isFetched ? FETCHED_TURN : LOCAL_TURN;
-            if (file != null && content != null && isSound(content, isFetched)) {
+            if (file != null && content != null && isSound(file, content)) {
                 window.fill(gap.number, title.files.placeEarlier(file, content.bytes(), track.track(), gap.sequence));
                 bytes += content.bytes().length;
                 if (beforeBreaks.contains(gap.number)) {
@@ -142,10 +154,20 @@ final class LiveHistory {
     }
 
     /** An encoder that restarts writes its first files before its playlist. A server's dates say nothing of that. */
-    private boolean isSound(Content content, boolean isFetched) {
+    private boolean isSound(Reference file, Content content) {
+        boolean hasOnlyGrown =
+                !file.isWhole() && content.stat().size() >= listedBytes.getOrDefault(file.path(), Long.MAX_VALUE);
         return content.bytes().length > 0
                 && content.bytes().length <= LiveFiles.MAX_PIECE_BYTES
-                && (isFetched || content.stat().modifiedMs() <= listedMs);
+                && (file.url() != null || hasOnlyGrown || content.stat().modifiedMs() <= listedMs);
+    }
+
+    private boolean givesNewest(List<Segment> listed) {
+        return listed.reversed().stream()
+                .filter(one -> !one.optional())
+                .flatMap(one -> Stream.ofNullable(one.reference()))
+                .limit(2)
+                .anyMatch(file -> track.tryStat(file) != null);
     }
 
     private boolean canPlace(Reference file) {

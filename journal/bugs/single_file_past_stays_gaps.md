@@ -1,0 +1,13 @@
+# The past of an event in one growing file stayed gaps
+
+**Found by** a model tester of live sources.
+
+**How it showed.** About 580 of the first 600 segments were never filled in.
+
+**Cause.** `LiveHistory` took any file that was written after the first listing for a restarted encoder's.
+
+**Fix.** A range is taken if its file is one that was being written then, and is no shorter now. A restart cuts it.
+
+**Test.** `LiveChangesTest.thePastOfAnEventInOneGrowingFileIsFilledIn`.
+
+**Cost.** None.
