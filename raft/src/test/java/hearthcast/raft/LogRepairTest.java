@@ -66,8 +66,11 @@ class LogRepairTest {
         expect(GENESIS, 10 + Math.max(0, at - HEADER_BYTES) / ENTRY_BYTES, true);
     }
 
-    @Example
-    void anyFlippedBitBeforeTheOpenSegmentsLastEntryIsALoss() throws IOException {
+    @Property
+    void anyFlippedBitBeforeTheOpenSegmentsLastEntryIsALoss(@ForAll boolean isOfAnEarlierRelease) throws IOException {
+        if (isOfAnEarlierRelease) {
+            Files.delete(data.mark());
+        }
         Path open = dir.resolve("log_inprogress_21");
         byte[] sound = Files.readAllBytes(open);
         for (int bit = 0; bit < 8 * (HEADER_BYTES + 9 * ENTRY_BYTES); bit++) {

@@ -301,7 +301,8 @@ class SourceSecretsTest extends PackageStage {
                     .hasMessageContaining("--copy-keys");
             publish(new Edition(input(top, Keys.ALL, Set.of())));
             assertThat(cluster.text("show/v.m3u8")).doesNotContain(folder);
-            assertThat(keys()).containsOnly(KEY);
+            assertThat(keys()).containsExactly(KEY);
+            cluster.stored.clear();
         }
     }
 

@@ -1,17 +1,20 @@
 package hearthcast.common.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.BadInput;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,13 +33,31 @@ class SmallFileTest {
         assertThat(file).isRegularFile();
     }
 
+    /** Root may read any file, so this takes a process that has given up that right. */
     @Test
-    void aFileOfAnotherUserIsRefusedAndLeftAsItIs() throws IOException {
+    void aFileOfAnotherUserIsRefusedAndLeftAsItIs() throws Exception {
         Path file = Files.writeString(folder.resolve("receipts"), "whole");
+        Files.setPosixFilePermissions(file, Set.of());
+        List<String> command = new ArrayList<>();
+        if (Files.isReadable(file)) {
+            command.addAll(List.of("setpriv", "--inh-caps=-all", "--bounding-set=-all"));
+            List<String> probe = new ArrayList<>(command);
+            probe.addAll(List.of("test", "!", "-r", file.toString()));
+            assumeTrue(new ProcessBuilder(probe).start().waitFor() == 0, "root cannot give up its rights here");
+        }
+        command.addAll(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                SmallFileTest.class.getName(),
+                file.toString()));
+        Process reader = new ProcessBuilder(command).redirectErrorStream(true).start();
 
-        assertThatThrownBy(() -> SmallFile.refuseIfDenied(file, new AccessDeniedException(file.toString())))
-                .isInstanceOf(BadInput.class)
-                .hasMessageContaining(file.toString());
+        assertThat(reader.getInputStream().readAllBytes())
+                .asString()
+                .contains(BadInput.class.getName(), "may not read " + file);
+        assertThat(reader.waitFor()).isOne();
+        Files.setPosixFilePermissions(file, Set.of(PosixFilePermission.OWNER_READ));
         assertThat(file).hasContent("whole");
         assertThat(SmallFile.keptAside(file)).isEmpty();
     }
@@ -58,5 +79,9 @@ class SmallFileTest {
 
             assertThat(SmallFile.salvage(failing)).isEqualTo(content);
         }
+    }
+
+    static void main(String[] args) {
+        var _ = SmallFile.read(Path.of(args[0]));
     }
 }

@@ -33,9 +33,10 @@ class AccountsTest {
         for (int step = 0; step < 2_000; step++) {
             Lease lease = new Lease(1 + random.nextInt(3), step / 200 - random.nextInt(4), random.nextInt(150));
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
-                case FRESH -> assertThat(credited.add(lease)).isTrue();
+                case FRESH, OVERTAKEN -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW, OVERTAKEN, PARTLY_CREDITED -> {}
+                case TOO_OLD, NOT_NOW -> {}
+                case PARTLY_CREDITED -> throw new AssertionError("a single lease has no parts");
             }
         }
         assertThat(accounts.receipts()).isEqualTo(credited.size());
@@ -52,9 +53,10 @@ class AccountsTest {
             Lease lease =
                     new Lease(1 + random.nextInt(2), 1L << 62 | start << 20 | random.nextInt(2), random.nextInt(80));
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
-                case FRESH -> assertThat(credited.add(lease)).isTrue();
+                case FRESH, OVERTAKEN -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW, OVERTAKEN, PARTLY_CREDITED -> {}
+                case TOO_OLD, NOT_NOW -> {}
+                case PARTLY_CREDITED -> throw new AssertionError("a single lease has no parts");
             }
             if (step == 500) {
                 accounts = copy(accounts);
@@ -260,7 +262,7 @@ class AccountsTest {
             Lease lease = new Lease(1, start + 1 + step / 1_000, Run.number(grant, random.nextInt(8) * 9));
             Outcome outcome = claim(accounts, 1, lease.term(), random.nextInt(2), lease.number(), true);
             if (start == 0 || outcome != Outcome.TOO_OLD) {
-                assertThat(outcome.isFresh() ? Outcome.FRESH : outcome)
+                assertThat(start != 0 && outcome.isFresh() ? Outcome.FRESH : outcome)
                         .isEqualTo(credited.add(lease) ? Outcome.FRESH : Outcome.REPEAT);
             }
             if (step % 700 == 0) {

@@ -183,7 +183,9 @@ class ReshapeTest {
                         run("ledger found --index " + replica.index()).output());
         assertThat(run("ledger found --index 3").err()).contains("already");
         assertThat(run("ledger found --index 0").err()).contains("restore");
-        startSecondGroup();
+        for (FutureTask<LedgerServer> replica : startSecondGroup()) {
+            replica.get();
+        }
         awaitGroup("all three are healthy", status -> status.problems().isEmpty());
     }
 

@@ -79,6 +79,7 @@ class HomeSourcesTest {
         offer(running.add(scheduler(spec, 0)), signed(spec, 1, "old"), 60_000);
         HomeDirectory home = running.add(home(cluster.join()));
 
+        assertThat(home.titleNamed("old")).isNotNull();
         assertThat(home.lookUpTitle("old")).isNotNull();
         assertThatThrownBy(() -> home.lookUpTitle("never")).isInstanceOf(TimeoutException.class);
     }
