@@ -303,3 +303,40 @@ so the decoded picture shows which is on screen. In both, the stand-in cluster a
 | `LiveCdnTest`, `LiveFieldTest` | A long window is listed whole. |
 | `DirectoryUnderCapTest`, `HomeDirectoryTest`, `PagesTest` | They speak the new poll. An unknown name no longer times out while a home is behind. |
 | `MonitoringTest` | The demo's page may play an automatic stream. |
+
+## 0.6.0
+
+A model that wrote none of the changes read every test that lost or altered a line between a43c4f28 and 630c1233, and the adapted cases. It ran the tests that it mended.
+Additions and mechanical changes to follow an interface or a format's version are left out. No seed, workload or limit of a fault test changed.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `SmallFileTest.aFileOfAnotherUser...` | Weaker; mended | It called only a helper that touches no file, so "left as it is" could not fail. A process that may not read the file now calls `read`. That fails if `read` skips the refusal. |
+| `AccountsTest`, two properties with a `switch` | Weaker; mended | They ignored the new outcomes, so a lease could be acknowledged as `OVERTAKEN` and not credited. That now counts as credit, and `PARTLY_CREDITED` fails. |
+| `AccountsTest.aLeaseOfARunIsARepeatOnlyIf...` | Weaker; mended | It took `OVERTAKEN` for `FRESH` everywhere. Only its blind starts need that. |
+| `AccountsTest.noLeaseIsCreditedTwiceInAnyMix...` | As strict | Both fresh outcomes must be unique and counted. |
+| `LogRepairTest`, torn writes | As strict | A torn write was never acknowledged, so the mark is below it. The same entries must stay. |
+| `LogRepairTest.anyFlippedBitBefore...` | Covered less; mended | With a mark, any short log is a loss. It now also flips each bit of a log without one, as every replica has at its upgrade. |
+| `SourceSecretsTest`, three tests of copied keys | Were wrong; mended | They required that a private source's key be copied unasked, which was the bug. Now each folder is refused, live too. The new test let a key be stored twice, and no longer does. |
+| `SourceSecretsTest`, the others | As strict | `noHomeLearnsAToken...` asks for the copy that it used to get. A guarded key is refused both ways. |
+| `HomeSourcesTest`, two tests without control | Were wrong; mended | They required a stale scheduler's denial. Returning null had implied an answer within 3 s, which the second now measures. The first had stopped requiring the old title before any look-up, and does again. |
+| `OpenTitleTest.theLastLiveIndexIsServed...` | Was wrong; stricter | It required an old index for ever while a newer one failed. Both halves now have a test. |
+| `DirectorySyncTest.aSchedulerWhoseDiskMayBeOld...` | Was wrong; stricter | It required service on the word of old disks. Now all of them together are not enough, in the same 4 s. Starting without control is tested with a server that has heard it, and in `WaiveTest`. |
+| `SourceBytesTest.aLongFileWithANewETag...` | Stricter | It is refused by default, and both old demands hold under `--source-varies`. |
+| `OriginUploadsTest.noHomePlaysTheOldBytes...` | Stricter | It asks for the new edition by the id that the library gives, and the old key must be refused. |
+| `LiveFieldTest.segmentsWaitForTheirNewMap...` | As strict | The 404 keeps the publisher's new probe of a query from using up the one failure. |
+| `KeyRotationTest.everyKeyIsRetired...` | Stricter | The master key is retired too, before the same assertions. |
+| `RecallTest.aRestoreThatNoServerCanTellOfIds...` | As strict | It gives a nonce, and a new test requires the refusal without one. |
+| `InForceTest.aPurgeThatIsKilled...` | Raced; as strict | The repeat runs inside the first command's wait, and must find its note. |
+| `DemoTest`, no key on a box's disk | Raced; stricter | It reads again if a file moves, and must find some files. |
+| `DirectoryUnderCapTest` | Raced; as strict | Bytes are dated by the limiter's own reading of the real clock, and not by a later one. The bounds are the same. Calls that the test itself interrupts no longer count as refusals. |
+| `BrowserTest`, two tests of a shortage | Same limits, on a quieter machine | They hold a browser to a time, and so gain the tag `real-time`. |
+| `ReleaseTest.theBoxArchiveJoins...` | As strict | Its data folder now has the name that broke the launcher, and exists beforehand. |
+| `OriginUploadsTest.aPublisherWhoseFile...`, `OriginsTest.bytesUnder` | Raced; as strict | They copy and count the same files, and no longer fail when a running origin moves one. |
+| `DrillTest` | As strict | Only the messages changed. |
+
+| Adapted case | Verdict | Reason |
+|---|---|---|
+| old_publisher_id_twice | As strict about wrong bytes | It accepts a refusal that lists nothing, as the case's note proposed, and never in the control. Any failure of the old publisher passes for that refusal; `RecallTest` requires its message. |
+| old_publisher_sets_numbers_back | **Weaker** | It accepts 404 and a new start, where the original requires that numbers carry on at the player's URL. It shows that a player is no longer left standing. It does not show the promise kept, so the original is still open. |
+| origin_moved_by_name_doubles_cap | As strict about the cap | It measures the cap twice. It requires half the cap in use only the second time, after `apply --stopped`, since the replacement now waits for that. The same load runs throughout. |
