@@ -1,11 +1,13 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.SegmentFetcher;
+import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -44,8 +46,16 @@ final class OpenTitle {
     private volatile @Nullable Contents index;
     private volatile @Nullable Unavailable newerIsMissing;
     private long certainNs;
-    private long lookedNs;
+
+    /** When the home last learnt whether there is a newer index, even one that cannot be had. */
+    private volatile long lookedNs;
+
+    /** When the index was last known to be the newest. */
     private volatile long confirmedNs;
+
+    /** When a player last got a segment after which the index lists more than {@link #STALE_NS} to play. */
+    private volatile long rewoundNs;
+
     private @Nullable Unavailable failure;
     private long failedNs;
     private long movedNs;
@@ -55,20 +65,21 @@ final class OpenTitle {
             Title title,
             SegmentFetcher fetcher,
             Indexes indexes,
-            Playback playback,
+            Segments segments,
             Map<String, ShownMpd> mpds,
             LongSupplier clockNs) {
         this.clockNs = clockNs;
         movedNs = clockNs.getAsLong();
         certainNs = movedNs - FRESH_NS;
         lookedNs = movedNs;
+        rewoundNs = movedNs;
         this.title = title;
         this.mpds = mpds;
         this.segmentNs = TimeUnit.MILLISECONDS.toNanos(title.tracks().getFirst().segmentMs());
         this.fetcher = fetcher;
         this.indexes = indexes;
         news = new IndexNews(title.id(), segmentNs, fetcher, indexes, clockNs);
-        this.playback = playback;
+        playback = new Playback(title.id(), title.nonce(), fetcher, segments, this::onFetched);
         lag = new EdgeLag(segmentNs / 1_000);
     }
 
@@ -131,6 +142,27 @@ final class OpenTitle {
         }
     }
 
+    /** Fails once a newer index has long been missing, unless a rewound player is still playing from this one. */
+    void requireUsefulPlaylists() throws Unavailable {
+        long nowNs = clockNs.getAsLong();
+        if (title.live() && nowNs - confirmedNs > STALE_NS && nowNs - rewoundNs > STALE_NS) {
+            throw Objects.requireNonNullElseGet(newerIsMissing, Patience::exhausted);
+        }
+    }
+
+    private void onFetched(Piece piece) {
+        Contents known = index;
+        if (title.live()
+                && known != null
+                && piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
+                && piece.track() != TrackLayout.KEY_TRACK) {
+            int ahead = SegmentKey.sequence(known.newest(piece.key(title.id()), title.id())) - piece.sequence();
+            if (ahead * segmentNs > STALE_NS) {
+                rewoundNs = clockNs.getAsLong();
+            }
+        }
+    }
+
     private Contents refreshUnlessJustFailed(Patience patience, Need need, long askedNs)
             throws Unavailable, InterruptedException {
         if (failure != null && clockNs.getAsLong() - failedNs < FRESH_NS) {
@@ -146,7 +178,7 @@ final class OpenTitle {
     }
 
     private boolean isStale() {
-        return clockNs.getAsLong() - confirmedNs > STALE_NS;
+        return clockNs.getAsLong() - lookedNs > STALE_NS;
     }
 
     private Contents refresh(Patience patience, Need need, long askedNs) throws Unavailable, InterruptedException {
@@ -175,8 +207,9 @@ final class OpenTitle {
             if (news.hasUnread(edge)) {
                 return showNewer(edge, patience);
             }
-            requireNewest();
-            confirmedNs = lookedNs;
+            if (newerIsMissing == null) {
+                confirmedNs = lookedNs;
+            }
             return known;
         } catch (Unavailable e) {
             if (isStale()) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,13 +56,15 @@ final class OpenTitles {
     private final Segments segments;
     private final Indexes indexes;
     private final long capacityBytes;
+    private final LongSupplier clockNs;
     private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
 
     /**
      * @param memory for segments on their way
      * @param capacityBytes for all the indexes
      */
-    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes) {
+    OpenTitles(SegmentFetcher fetcher, Memory memory, long capacityBytes, LongSupplier clockNs) {
+        this.clockNs = clockNs;
         this.fetcher = fetcher;
         this.segments = new Segments(fetcher);
         this.indexes = new Indexes(fetcher, segments, memory, capacityBytes);
@@ -97,6 +100,7 @@ final class OpenTitles {
                 return new Found.Nothing(
                         "this programme was replaced before its end; start again from the top playlist");
             }
+            opened.requireUsefulPlaylists();
             return title.live() && target.edition().isEmpty()
                     ? live(opened, contents, document, request)
                     : inEdition(document, title, target);
@@ -322,13 +326,7 @@ final class OpenTitles {
                     .map(OpenTitle::mpds)
                     .findAny()
                     .orElseGet(ConcurrentHashMap::new);
-            found = new OpenTitle(
-                    title,
-                    fetcher,
-                    indexes,
-                    new Playback(title.id(), title.nonce(), fetcher, segments),
-                    mpds,
-                    System::nanoTime);
+            found = new OpenTitle(title, fetcher, indexes, segments, mpds, clockNs);
         }
         open.putLast(title.id(), found);
         trim();

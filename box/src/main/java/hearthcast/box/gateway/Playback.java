@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class Playback {
     private final Nonce nonce;
     private final SegmentFetcher fetcher;
     private final Segments segments;
+    private final Consumer<Piece> onFetched;
     private final Map<Long, byte[]> kept = new ConcurrentHashMap<>();
 
     /** By each ladder's top track. */
@@ -51,11 +53,13 @@ final class Playback {
         static final Pace NONE = new Pace(Duration.ZERO, false);
     }
 
-    Playback(int id, Nonce nonce, SegmentFetcher fetcher, Segments segments) {
+    /** @param onFetched hears of each stored piece that a player is about to get */
+    Playback(int id, Nonce nonce, SegmentFetcher fetcher, Segments segments, Consumer<Piece> onFetched) {
         this.id = id;
         this.nonce = nonce;
         this.fetcher = fetcher;
         this.segments = segments;
+        this.onFetched = onFetched;
     }
 
     long key(Piece piece) {
@@ -82,6 +86,7 @@ final class Playback {
         }
         Verified verified = fetchStored(piece, player, patience, room);
         requireOwnEdition();
+        onFetched.accept(piece);
         return verified;
     }
 
@@ -102,6 +107,9 @@ final class Playback {
                     : null;
         }
         requireOwnEdition();
+        if (best != null) {
+            onFetched.accept(top);
+        }
         return best;
     }
 

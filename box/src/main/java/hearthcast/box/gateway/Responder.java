@@ -42,7 +42,7 @@ final class Responder {
         admission = new Admission(settings.origins(), settings.hosts());
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
-        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS);
+        titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, System::nanoTime);
         starts = new Starts(fetcher);
         streams = new AutoStreams(titles, forSegments);
     }

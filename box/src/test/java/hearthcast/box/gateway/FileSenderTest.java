@@ -36,8 +36,8 @@ class FileSenderTest {
 
     @Test
     void aPlayerThatReadsSteadilyKeepsItsSegmentWhileAnotherWaitsForTheRoom() throws Exception {
-        var file =
-                new OpenTitles.Found.File(new Playback(0, Nonce.NONE, null, null), "video/mp2t", List.of(piece), false);
+        var file = new OpenTitles.Found.File(
+                new Playback(0, Nonce.NONE, null, null, _ -> {}), "video/mp2t", List.of(piece), false);
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/show/a.ts");
 
         var request = new Request(head, Target.parse(head.uri()), Player.of(head.headers()), new Patience());

@@ -30,12 +30,12 @@ class OpenTitleTest {
     final MemoryCluster cluster = new MemoryCluster();
 
     private final Segments segments = new Segments(cluster);
-    private final Playback playback = new Playback(0, Nonce.NONE, cluster, segments);
+    private final Playback playback = new Playback(0, Nonce.NONE, cluster, segments, _ -> {});
     private long nowNs;
 
     @Test
     void theLastLiveIndexIsServedForAsLongAsASchedulerSaysThatItIsTheNewest() throws Exception {
-        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), playback, Map.of(), () -> nowNs);
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
         Contents first = open.currentIndex(new Patience(), false);
 
@@ -52,7 +52,7 @@ class OpenTitleTest {
 
     @Test
     void noFileIsKnownToBeAbsentWhileANewerIndexCannotBeHad() throws Exception {
-        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), playback, Map.of(), () -> nowNs);
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
         open.currentIndex(new Patience(), false);
         open.requireNewest();
@@ -80,7 +80,7 @@ class OpenTitleTest {
         encode(playlist, 5);
         LiveStream stream = new LiveStream(playlist, 0, _ -> {});
         Title title = stream.start(cluster, "live", 0);
-        OpenTitle open = new OpenTitle(title, cluster, indexes(), playback, Map.of(), () -> nowNs);
+        OpenTitle open = new OpenTitle(title, cluster, indexes(), segments, Map.of(), () -> nowNs);
         for (int count : List.of(250, 490, 491, 492)) {
             publish(stream, playlist, count);
         }
@@ -106,7 +106,7 @@ class OpenTitleTest {
 
     @Test
     void aShardIsAskedOnceRelaysBringEachIndexEverLater() throws Exception {
-        OpenTitle open = new OpenTitle(channel(1), cluster, indexes(), playback, Map.of(), () -> nowNs);
+        OpenTitle open = new OpenTitle(channel(1), cluster, indexes(), segments, Map.of(), () -> nowNs);
         long probe = SegmentKey.whole(0);
         for (int number = 0; number < 20; number++) {
             cluster.stored.put(
@@ -121,23 +121,22 @@ class OpenTitleTest {
 
     @Test
     void anIndexIsNotServedForLongOnceANewerOneCannotBeHad() throws Exception {
-        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), playback, Map.of(), () -> nowNs);
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
-        Contents first = open.currentIndex(new Patience(), false);
+        Contents first = reload(open);
         cluster.stored.put(SegmentKey.of(0, 0, 1), INDEX);
 
         for (int reload = 0; reload < 10; reload++) {
             nowNs += Duration.ofSeconds(4).toNanos();
             if (reload < 3) {
-                assertThat(open.currentIndex(new Patience(), false)).isSameAs(first);
+                assertThat(reload(open)).isSameAs(first);
             } else {
-                assertThatThrownBy(() -> open.currentIndex(new Patience(), false))
-                        .isInstanceOf(Unavailable.class);
+                assertThatThrownBy(() -> reload(open)).isInstanceOf(Unavailable.class);
             }
         }
         cluster.refuses = _ -> false;
         nowNs += Duration.ofSeconds(1).toNanos();
-        assertThat(open.currentIndex(new Patience(), false)).isNotSameAs(first);
+        assertThat(reload(open)).isNotSameAs(first);
     }
 
     @Test
@@ -146,7 +145,7 @@ class OpenTitleTest {
         encode(playlist, 5);
         LiveStream stream = new LiveStream(playlist, 0, _ -> {});
         Title title = stream.start(cluster, "live", 0);
-        OpenTitle open = new OpenTitle(title, cluster, indexes(), playback, Map.of(), () -> nowNs / 10);
+        OpenTitle open = new OpenTitle(title, cluster, indexes(), segments, Map.of(), () -> nowNs / 10);
         for (int count : List.of(250, 490, 491, 492)) {
             publish(stream, playlist, count);
         }
@@ -164,6 +163,12 @@ class OpenTitleTest {
         cluster.refuses = _ -> false;
         nowNs += Duration.ofSeconds(10).toNanos();
         assertThat(open.currentIndex(new Patience(), true).index().files()).hasSize(504);
+    }
+
+    private static Contents reload(OpenTitle open) throws Unavailable, InterruptedException {
+        Contents contents = open.currentIndex(new Patience(), false);
+        open.requireUsefulPlaylists();
+        return contents;
     }
 
     private Map.Entry<Long, byte[]> newestWhole() {

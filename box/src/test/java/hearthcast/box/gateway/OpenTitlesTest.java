@@ -14,7 +14,7 @@ class OpenTitlesTest {
     void aSecondLookUpIsNotBegunIfItCouldOutlastTheRequest() {
         try (MemoryCluster cluster = new MemoryCluster()) {
             cluster.list(new Title(0, "film", List.of(new Track(1, 1, 1_000, 1, Track.NONE)), false, 0, 0));
-            OpenTitles titles = new OpenTitles(cluster, new Memory(1), 1);
+            OpenTitles titles = new OpenTitles(cluster, new Memory(1), 1, System::nanoTime);
             Patience late = new Patience(
                     System.nanoTime() - Duration.ofSeconds(5).toNanos(), Duration.ZERO, Patience.LONGEST_SILENCE);
 
