@@ -137,6 +137,18 @@ class CopiedFolderTest implements Wiring {
         assertThat(copy).isDirectoryNotContaining("glob:**/identity.former-*");
     }
 
+    @Test
+    void aSecondBoxIsNoCopyThoughItsFirstStartCouldNotMakeItsSeal() throws Exception {
+        lend(original);
+        copyFolder();
+        Files.delete(copy.resolve("identity.json"));
+        Path inTheWay = Files.createDirectory(copy.resolve(".seal0"));
+        start(copy).close();
+        Files.delete(inTheWay);
+
+        assertThat(lend(copy)).isNotZero();
+    }
+
     /** Runs a box until it has earned a receipt, which stays on its disk. Returns the term, or 0 if it offers nothing. */
     private long lend(Path data) throws Exception {
         long term;

@@ -79,8 +79,9 @@ public final class Enrolment {
             if (isOfAnotherFolder(stored, dataDir)) {
                 return true;
             } else if (stored.isChecked()) {
-                file.write(stored.credentials(), FolderMarks.of(dataDir));
+                // The seal comes first, since another folder's would count against an identity that has marks.
                 FolderSeal.renew(dataDir);
+                file.write(stored.credentials(), FolderMarks.of(dataDir));
             }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.warn("Cannot mark {}, so a copy of it may not be noticed: {}", dataDir, e.toString());
