@@ -22,6 +22,7 @@ A refused connection at the old address is not taken for a stop, since a firewal
 **Cost.** With one or two origins, a replacement waits for the operator even if the old host is off. Schedulers hear only the replacement, so a cluster's only origin serves nobody meanwhile.
 The case therefore finds too little load, and no longer runs as it stands. An adapted copy makes the same measurement, then stops the old host, runs `apply --stopped`, and requires both the load and the cap.
 A model tester found that copy not strict: it breaks on 0.5.0, but homes now leave the old host so soon that it also holds just before this fix.
+The tester's own copy breaks there, and holds with the fix.
 Control's log has two new entries, which 0.5.0 cannot read.
 
 **Left.** A clone of a whole disk that also has the same address passes for the original. An origin of 0.5.0 claims nothing, so is not protected until it has been upgraded.
