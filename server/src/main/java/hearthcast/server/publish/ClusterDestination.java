@@ -345,7 +345,16 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** Sends the segments of this channel that an earlier run left with too few copies. */
     public void resume(String name) throws IOException {
         if (origins.hasSpooled()) {
-            origins.resume(name, listingNow());
+            Listing now = listingNow();
+            Title last = now.titleNamed(name);
+            try {
+                if (last != null && last.live()) {
+                    // Waits for origins that are starting, or the channel would find them without its end.
+                    var _ = origins.newest(last.id());
+                }
+            } finally {
+                origins.resume(name, now);
+            }
         }
     }
 

@@ -358,7 +358,11 @@ public final class LiveChannel {
         if (start != null) {
             while (state == State.STARTING && isReady(nowMs)) {
                 try {
-                    title = written(start.proceed(nowMs));
+                    if (start.repeatsRecording(nowMs)) {
+                        leaveRecording(nowMs);
+                        return;
+                    }
+                    title = stream.equals(start.stream()) ? written(start.proceed(nowMs)) : null;
                 } catch (IOException e) {
                     throw new UncheckedIOException(e); // The operator is still there to hear of it.
                 }
@@ -375,6 +379,14 @@ public final class LiveChannel {
                 throw new IOException("cannot start " + name + ": " + e.getMessage(), e);
             }
             state = State.PUBLISHING;
+        }
+    }
+
+    /** The encoder first gets the usual time to return, as with the next event. */
+    private void leaveRecording(long nowMs) {
+        if (stream.isEnding(nowMs)) {
+            notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
+            state = State.ENDED;
         }
     }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a publisher that does not stand by. Its edition is always a new one, which ends any other publisher. If the
- * channel is running, that edition carries its programme on from the last index, so players need not reload.
+ * channel is running, that edition carries its programme on from the last index, so players need not reload. A finished
+ * encoder that only repeats the channel's recording gets no edition, since it may list just a part of that.
  */
 final class LiveStart {
     /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
@@ -33,6 +34,8 @@ final class LiveStart {
     private LiveStream stream;
     private @Nullable Running running;
     private boolean leaps;
+    private boolean hasSoughtRecording;
+    private @Nullable Recording recording;
 
     LiveStart(
             Destination destination,
@@ -51,6 +54,37 @@ final class LiveStart {
 
     LiveStream stream() {
         return stream;
+    }
+
+    /** Call when {@link #stream} is ready. Whether it has only repeated the recording so far. If not, it may now be another stream. */
+    boolean repeatsRecording(long nowMs) throws IOException {
+        if (!hasSoughtRecording) {
+            recording = stream.source().hasEnded() ? findRecording() : null;
+            hasSoughtRecording = true;
+        }
+        Recording last = recording;
+        if (last == null) {
+            return false;
+        }
+        boolean repeats = stream.source().hasEnded()
+                && last.lists(stream.dropTaken())
+                && !(stream.isEnding(nowMs) && last.gainsByReplacement(destination));
+        if (!repeats) {
+            recording = null;
+            stream = streams.get();
+        }
+        return repeats;
+    }
+
+    private @Nullable Recording findRecording() throws IOException {
+        Title title = destination.currentNow(name);
+        if (title == null || !title.live()) {
+            return null;
+        }
+        TitleIndex index = LiveStream.readIndex(destination, destination.newest(title.id()));
+        return index != null && index.hasEnded() && index.playlists().keySet().containsAll(stream.entries())
+                ? new Recording(title.id(), index)
+                : null;
     }
 
     /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */

@@ -121,6 +121,11 @@ public final class LiveStream {
         return ready;
     }
 
+    /** Gives up the segments taken since the last call, after which it must not be started. */
+    List<Part> dropTaken() {
+        return live.files.takeUnsent();
+    }
+
     private void tell() {
         for (String notice = untold.poll(); notice != null; notice = untold.poll()) {
             notices.accept(notice);

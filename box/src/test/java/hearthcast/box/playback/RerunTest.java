@@ -1,0 +1,85 @@
+package hearthcast.box.playback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A publisher is started under the name of a channel that has ended. */
+class RerunTest extends ChannelStage {
+    private static final long UNTIL_ENDED_MS = 20_000;
+
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, 3", "top.m3u8, 8", "top.mpd, 3", "top.mpd, 8"})
+    void theSameEventLeavesItsRecordingAlone(String manifest, int segments) throws Exception {
+        Title recording = record(manifest, segments);
+
+        LiveChannel again = start(encoder, manifest, false);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(states.get(again)).isEqualTo(State.ENDED);
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, false", "top.m3u8, true", "top.mpd, false", "top.mpd, true"})
+    void theNextEventGoesOnAir(String manifest, boolean hasEnded) throws Exception {
+        Title recording = record(manifest, 3);
+        encoder.restart("b", 60);
+        encoder.segment(0, HIGH, LOW);
+        if (hasEnded) {
+            encoder.end(HIGH, LOW);
+        }
+
+        LiveChannel next = start(encoder, manifest, false);
+        pass(STEP_MS);
+
+        assertThat(states.get(next)).isEqualTo(State.PUBLISHING);
+        assertThat(cluster.current("tv").programme()).isNotEqualTo(recording.programme());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void theNextEventsEncoderMayStartAfterItsPublisher(String manifest) throws Exception {
+        Title recording = record(manifest, 3);
+        LiveChannel next = start(encoder, manifest, false);
+        pass(2_000);
+
+        encoder.restart("b", 60);
+        encode(0, HIGH, LOW);
+
+        assertThat(states.get(next)).isEqualTo(State.PUBLISHING);
+        assertThat(cluster.current("tv").programme()).isNotEqualTo(recording.programme());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "8, false"})
+    void aDamagedRecordingIsReplacedOnlyIfTheEncoderHasAllOfIt(int segments, boolean isReplaced) throws Exception {
+        Title recording = record("top.m3u8", segments);
+        cluster.stored.remove(SegmentKey.of(recording.id(), TrackLayout.FIRST_MEDIA_TRACK, segments - 1));
+
+        start(encoder, "top.m3u8", false);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(cluster.current("tv").id() != recording.id()).isEqualTo(isReplaced);
+    }
+
+    private Title record(String manifest, int segments) throws IOException {
+        LiveChannel first = start(encoder, manifest, false);
+        for (int segment = 0; segment < segments; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        encoder.end(HIGH, LOW);
+        pass(UNTIL_ENDED_MS);
+        assertThat(states.get(first)).isEqualTo(State.ENDED);
+        running.clear();
+        return cluster.current("tv");
+    }
+}
