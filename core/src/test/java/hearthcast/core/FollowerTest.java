@@ -159,6 +159,22 @@ class FollowerTest {
         assertThat(played).allMatch(index -> index == -1 || index >= lastMissed).endsWith(published);
     }
 
+    @Test
+    void aRequestThatRunsOutOfTimeIsNotToldThatAKnownSegmentIsUnpublished() {
+        stage.runMs(3_000);
+        publishAndReload();
+        for (int timeUs = 1_000; timeUs < 20_000; timeUs += 250) {
+            for (int period = 0; period < 2; period++) {
+                origin.onPublished(++published);
+                stage.runMs(PERIOD_MS);
+            }
+            Ending ending = new Ending();
+            viewer.requestNewest(Stage.LIVE, timeUs, ending);
+            stage.runMs(100);
+            assertThat(ending.ends).as("in %d us", timeUs).hasSize(1).doesNotContain("NOT_PUBLISHED");
+        }
+    }
+
     private void settle() {
         stage.lend(6, 2);
         for (int period = 0; period < 3; period++) {

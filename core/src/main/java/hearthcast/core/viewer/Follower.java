@@ -109,7 +109,7 @@ final class Follower {
             onFetched(fetch, now, endings);
         }
         requests.forEach(request -> request.deadline.allowForLateness(home.alarm.lateUs(now)));
-        refuse(request -> now >= request.deadline.endUs(), whyOverdue(), endings);
+        refuseOverdue(now, endings);
         if (!requests.isEmpty() && !pool.isNew()) {
             pursue(now, endings);
         }
@@ -198,6 +198,16 @@ final class Follower {
             stopFetching();
         }
         home.soon();
+    }
+
+    private void refuseOverdue(long nowUs, List<Runnable> endings) {
+        Predicate<Request> isOverdue = request -> nowUs >= request.deadline.endUs();
+        Refusal why = whyOverdue();
+        if (why == Refusal.NOT_PUBLISHED) {
+            // The time may have run out before the fetch of a known segment could begin.
+            refuse(isOverdue.and(request -> request.from <= asker.liveEdge(rendition())), Refusal.TOO_SLOW, endings);
+        }
+        refuse(isOverdue, why, endings);
     }
 
     private Refusal whyOverdue() {
