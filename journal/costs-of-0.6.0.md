@@ -22,3 +22,24 @@ The tables give every run in order. *Wait* is how long its CPUs waited for the h
 
 No balance was wrong. The host disturbed the first pair. In the other two the median commit takes 6 ms longer, about half as much again, which fits the second sync.
 They credit 3% and 6% fewer receipts a CPU-second, and one resent batches where 0.5.0 did not.
+
+## Placement
+
+*After* is dfe245cc, whose answers name their origin's address. For these runs the bench's asks were padded by `Sizes.LAYOUT_BYTES`, as a home's are.
+
+```sh
+./hearthcast bench placement --mix homes --rate 70000 --cold
+```
+
+| Run | Decisions per CPU-second | Decisions a second | Wait, s |
+|---|--:|--:|--:|
+| Before 1 | 21,031 | 42,525 | 4.2 |
+| After 1 | 35,458 | 60,705 | 14.4 |
+| Before 2 | 43,954 | 67,162 | 3.9 |
+| After 2 | 48,922 | 68,540 | 0.2 |
+| Before 3 | 46,969 | 68,623 | 0.4 |
+| After 3 | 45,412 | 67,846 | 0.5 |
+
+No grant was wrong, and no difference shows beyond the spread. Neither build holds this rate from a cold start, so these are not figures of a steady state.
+
+Origins and live ingest have not been timed.
