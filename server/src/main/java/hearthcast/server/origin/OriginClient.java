@@ -298,6 +298,23 @@ public final class OriginClient implements AutoCloseable {
         return 0;
     }
 
+    /** How many of the segments that a live title's newest index lists are on no origin in reach. */
+    public int countLost(int title) throws IOException {
+        if (watch.all().size() == 1) {
+            return 0; // No second copy was promised.
+        }
+        Long index = newest(title).get(TrackLayout.INDEX_TRACK);
+        Inventory inventory = index == null ? null : Inventory.of(read(index));
+        if (inventory == null) {
+            return 0;
+        }
+        Set<Long> lost = new HashSet<>(inventory.listed());
+        for (int edition : inventory.editions()) {
+            lost.removeAll(stock(edition));
+        }
+        return lost.size();
+    }
+
     /**
      * Shuts a live edition's publishers out of every origin of its {@linkplain Fence circle}. Null if that cannot be done, or they might have used keys
      * that no origin knows of. Throws {@link Superseded} if another publisher is claiming it too.

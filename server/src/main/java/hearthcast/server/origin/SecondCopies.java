@@ -87,13 +87,14 @@ final class SecondCopies implements AutoCloseable {
 
     /**
      * Looks now, and counts the segments that a title needs and that have too few copies. Other publishers may have sent some of
-     * them, so it goes by the newest {@code index} too. There is no use in counting those that are lost.
+     * them, so it goes by the newest {@code index} too. There is no use in waiting for those that are lost.
      */
     synchronized int countShort(int title, @Nullable Segment index) {
+        Inventory inventory = Objects.requireNonNullElse(Inventory.of(index), Inventory.NONE);
+        spool.forget(inventory.slidOut()::test);
         look();
         Set<Long> kept = new HashSet<>(spool.keys());
-        Set<Long> needed = new HashSet<>(
-                Objects.requireNonNullElse(Inventory.of(index), Inventory.NONE).listed());
+        Set<Long> needed = new HashSet<>(inventory.listed());
         kept.stream().filter(key -> SegmentKey.title(key) == title).forEach(needed::add);
         if (index != null) {
             needed.add(SegmentCodec.key(index));

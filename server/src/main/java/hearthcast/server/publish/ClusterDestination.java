@@ -363,18 +363,34 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         Listing last = control.lastListing();
         Title listed = last == null ? null : last.titleNamed(name);
         int edition = Math.max(written, listed == null || !listed.live() ? -1 : listed.id());
-        int alone = edition < 0
-                ? 0
-                : origins.awaitCopies(
-                        edition,
-                        SECOND_COPY_PATIENCE,
-                        count -> notices.accept(
-                                "Waiting for a second copy of %,d segments; start the other origins".formatted(count)));
+        if (edition < 0) {
+            return;
+        }
+        try {
+            // A publisher that it took over from may have left more since this one started.
+            if (last != null && origins.hasSpooled()) {
+                origins.resume(name, last);
+            }
+        } catch (IOException e) {
+            notices.accept("Cannot send what another publisher has left: " + e.getMessage());
+        }
+        int alone = origins.awaitCopies(
+                edition,
+                SECOND_COPY_PATIENCE,
+                count -> notices.accept(
+                        "Waiting for a second copy of %,d segments; start the other origins".formatted(count)));
         if (alone > 0) {
             throw new IOException(
                     ("%,d segments of '%s' have no second copy that is in reach. Start the other origins, which fetch them;"
                                     + " if that copy is lost first, run this again. --one-copy accepts a single copy.")
                             .formatted(alone, name));
+        }
+        int lost = origins.persist(() -> origins.countLost(edition), _ -> {});
+        if (lost > 0) {
+            throw new IOException(
+                    ("%,d segments of '%s' are on no origin that is in reach. If an earlier publisher had another"
+                                    + " cluster folder, run it again there, which sends what it has kept.")
+                            .formatted(lost, name));
         }
     }
 

@@ -2,10 +2,13 @@ package hearthcast.server.origin;
 
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.admin.AdminClient;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.control.TestCluster;
+import hearthcast.server.publish.ClusterDestination;
 import hearthcast.transport.media.Signer;
 import hearthcast.transport.media.TestSegments;
 import java.nio.file.Path;
@@ -15,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(value = OS.LINUX, disabledReason = "it needs a second loopback address")
 class SecondCopiesTest {
@@ -62,6 +67,31 @@ class SecondCopiesTest {
                 origins.heal();
                 assertThat(last.awaitCopies(origins.edition(), Duration.ofMinutes(1), _ -> {}))
                         .isZero();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theEndSendsWhatAnotherPublisherSpooledOrSaysThatItIsLost(boolean sharesFolder) throws Exception {
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
+            origins.stop(1);
+            origins.takeOver();
+            origins.swapDisk(0);
+            origins.startAll();
+            origins.record(true);
+            if (!sharesFolder) {
+                DurableFiles.deleteTree(origins.dir.path().resolve("spool"));
+            }
+
+            try (ClusterDestination standby = new ClusterDestination(origins.dir, origins.control)) {
+                if (sharesFolder) {
+                    standby.awaitSecondCopy("tv", _ -> {});
+                    assertThat(origins.fewestCopies()).isEqualTo(2);
+                } else {
+                    assertThatThrownBy(() -> standby.awaitSecondCopy("tv", _ -> {}))
+                            .hasMessageStartingWith("1 segments of 'tv' are on no origin");
+                }
             }
         }
     }
