@@ -393,6 +393,30 @@ class HandoverTest extends ChannelStage {
         assertThat(window(current(), HIGH)).hasSize(42).containsEntry(0L, seen("a", 0));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStandbyGivesRestartingOriginsTheSameWait(boolean publisherReturns) throws Exception {
+        encoder.window = 100;
+        LiveChannel first = onAir(encoder, "top.m3u8", 40);
+        running.clear();
+        cluster.isRestarting = true;
+        cluster.isOutOfSight = _ -> false;
+        ScriptedEncoder other = encoder("b", 40);
+        publisher(other, "top.m3u8", true);
+
+        for (int segment = 40; segment < 58; segment++) {
+            if (publisherReturns && segment == 50) {
+                running.add(first);
+            }
+            other.segment(segment, HIGH, LOW);
+            encode(segment, HIGH, LOW);
+        }
+
+        NavigableMap<Long, Seen> window = window(current(), HIGH);
+        assertThat(window.containsKey(0L)).isEqualTo(publisherReturns);
+        assertThat(window.lastEntry().getValue().content()).isEqualTo(publisherReturns ? "a 900 57" : "b 900 57");
+    }
+
     @Test
     void aLeapFromAWeekOldIndexClearsAWeeksNumbers() throws Exception {
         onAir(encoder, "top.m3u8", 6);

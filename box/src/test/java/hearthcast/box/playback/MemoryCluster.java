@@ -101,6 +101,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     private final Set<Integer> takeovers = ConcurrentHashMap.newKeySet();
     public final Map<Integer, FallbackUrl> fallbacks = new ConcurrentHashMap<>();
     public final Played played = new Played();
+    public volatile boolean isRestarting;
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
     public volatile boolean isRevoked;
@@ -206,6 +207,11 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
             sealed.add(title);
         }
         return last;
+    }
+
+    @Override
+    public boolean isRestarting(int title) {
+        return isRestarting;
     }
 
     @Override

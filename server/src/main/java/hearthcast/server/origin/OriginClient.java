@@ -240,6 +240,19 @@ public final class OriginClient implements AutoCloseable {
         }
     }
 
+    /** Whether all of a live edition's keepers in reach have restarted cleanly, and have had no index of it since. */
+    public boolean areRestarting(int title) throws InterruptedIOException {
+        String path = OriginRoutes.TERM + "?title=" + title;
+        try {
+            return onEachUnstuck(keepers(title), origin -> word(origin, "GET", path)).stream()
+                    .allMatch(word -> !word.vouches() && word.runs().size() > 1);
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException | BadInput _) {
+            return false;
+        }
+    }
+
     private void putListed(List<Segment> signed, String query) throws IOException {
         try {
             put(

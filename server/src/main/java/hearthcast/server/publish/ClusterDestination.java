@@ -178,6 +178,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public boolean isRestarting(int title) throws IOException {
+        return origins.areRestarting(title);
+    }
+
+    @Override
     public boolean closeToClaims(int title, int term) throws IOException {
         return origins.closeToClaims(title, term);
     }

@@ -69,6 +69,9 @@ public interface Destination {
     /** Makes sure that no later term than this has been claimed, or will be, and tells whether it could. It shuts nobody out. */
     boolean closeToClaims(int title, int term) throws IOException;
 
+    /** Whether a clean restart of the origins may be all that holds a live edition's publisher up. */
+    boolean isRestarting(int title) throws IOException;
+
     /** Has control count this publisher among those that may claim a listed edition and write it. */
     void standBy(int title) throws IOException;
 

@@ -569,16 +569,18 @@ public final class LiveChannel {
         }
     }
 
-    /** Unless it first has to adopt the index again, with a leap. */
+    /** Unless it first has to adopt the index again, with a leap. That waits as long as the other publisher may be waiting. */
     private void askForEdition(int watched, long nowMs) throws IOException {
         Predecessor after = leaps
                 ? new Predecessor(watched)
                 : stream.source().wroteAdopted() ? rivals.ifLastWriter(watched, stream.adoptedTerm()) : null;
-        if (after == null) {
+        if (after != null) {
+            spare = new Spare(destination.beginTakeover(name), after, nowMs);
+        } else if (nowMs - sinceMs >= RETURN_MS
+                || !stream.keepsPast(2 * RETURN_MS)
+                || !destination.isRestarting(watched)) {
             leaps = true;
             adopted = false;
-        } else {
-            spare = new Spare(destination.beginTakeover(name), after, nowMs);
         }
     }
 

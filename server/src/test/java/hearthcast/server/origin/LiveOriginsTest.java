@@ -128,6 +128,23 @@ class LiveOriginsTest {
     }
 
     @Test
+    void aStandbyCanTellACleanRestartFromACrash() throws Exception {
+        int tv = onAir();
+        assertThat(publisher.areRestarting(tv)).isFalse();
+        cluster.stop(0);
+        cluster.stop(1);
+        cluster.start(0);
+        publisher = cluster.reopen(publisher, tv);
+        eventually("it is seen to restart", () -> publisher.areRestarting(tv));
+
+        cluster.stop(0);
+        Files.delete(cluster.data(0, CLEAN_STOP));
+        cluster.start(0);
+        publisher = cluster.reopen(publisher, tv);
+        assertThat(publisher.areRestarting(tv)).isFalse();
+    }
+
+    @Test
     void oneOriginThatVouchesRulesOutEarlierAndLaterClaims() throws Exception {
         int tv = onAir();
         eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && publisher.claim(tv) != null);
