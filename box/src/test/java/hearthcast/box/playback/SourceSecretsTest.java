@@ -380,6 +380,29 @@ class SourceSecretsTest extends PackageStage {
         assertThat(whatHomesGet()).contains(cdn.url("/film/k.key?id=7") + "\"").doesNotContain(TOKEN);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "id=42,          https://keys.invalid/key?id=1,     https://keys.invalid/key?id=1",
+        "id=42&t=abc,    /key?id=1&t=abc,                   /key?id=1",
+        "token=abc,      /key?token=def,                    /key",
+        "md5=0123456789, k.key?md5=9876543210,              /film/k.key"
+    })
+    void aLeftKeyKeepsItsOwnIdButNoSignature(String query, String link, String left) throws Exception {
+        serve(playlist(key(link), "a.ts"));
+        publish(new Edition(input("/film/v.m3u8?" + query, Keys.LOCAL_FILES, Set.of(Flag.PUBLIC_URLS))));
+
+        assertThat(whatHomesGet()).contains(left + "\"");
+    }
+
+    @Test
+    void aLeftKeyWhoseIdMayBeASignatureIsRefused() {
+        serve(playlist(key("/key?id=9876543210"), "a.ts"));
+
+        assertThatThrownBy(() -> new Edition(input("/film/v.m3u8?id=42", Keys.LOCAL_FILES, Set.of(Flag.PUBLIC_URLS))))
+                .hasMessageContaining("may name the key or be a token")
+                .hasMessageNotContaining("9876543210");
+    }
+
     @Test
     void aQuerysTimesAndShortValuesAreNoCredentials() throws Exception {
         String tags = "#EXT-X-DATERANGE:ID=\"french-1700000000000\",START-DATE=\"2027-01-08T13:00:00Z\"\n";

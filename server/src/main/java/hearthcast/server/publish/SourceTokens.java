@@ -31,7 +31,7 @@ final class SourceTokens {
     static final String LEFT_OUT =
             "A tag or event is left out, as it repeats a credential that the package is fetched with.";
 
-    private static final int LEAST_CHARS = 8;
+    static final int LEAST_CHARS = 8;
     private static final int LEAST_UNNAMED_CHARS = 12;
 
     private static final Pattern CREDENTIAL = Pattern.compile(

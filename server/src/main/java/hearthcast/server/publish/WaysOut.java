@@ -8,6 +8,7 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,6 +35,9 @@ final class WaysOut {
     /** The names in the queries with which the package is fetched. */
     private final Set<String> parameters = new HashSet<>();
 
+    /** Those names, each with its values. */
+    private final Set<Map.Entry<String, String>> pairs = new HashSet<>();
+
     /** The values in those queries, and the names of the folders from which it is fetched. */
     private final Set<String> steps = new HashSet<>();
 
@@ -45,6 +49,7 @@ final class WaysOut {
         this.web = web;
         own.forEach(uri -> {
             parameters.addAll(WebFolder.parameters(uri).keySet());
+            pairs.addAll(WebFolder.parameters(uri).entrySet());
             steps.addAll(WebFolder.parameters(uri).values());
             steps.addAll(stepsOf(Locator.folderOf(Uris.path(uri))));
         });
@@ -128,7 +133,7 @@ final class WaysOut {
     private String shortened(String link, boolean isPlain) {
         if (web == null || link.regionMatches(true, 0, "data:", 0, 5)) {
             return keys == Keys.LOCAL_FILES && locator.mayFetch()
-                    ? without(link, pair -> isCarried(pair) || tokens.areIn(pair))
+                    ? without(link, pair -> tokens.areIn(pair) || isPackages(pair, link))
                     : link;
         }
         String left = keys == Keys.LOCAL_FILES ? without(link, this::isCarried) : link;
@@ -167,6 +172,24 @@ final class WaysOut {
 
     private boolean isCarried(String pair) {
         return parameters.contains(pair.split("=", 2)[0]);
+    }
+
+    /** A key server may use one of a public package's names for an id, and a CDN may sign each URL with another value. */
+    private boolean isPackages(String pair, String link) {
+        if (!isCarried(pair)) {
+            return false;
+        }
+        String name = pair.split("=", 2)[0];
+        String value = WebFolder.parameters("?" + pair).getOrDefault(name, "");
+        if (SourceTokens.isCredential(name) || pairs.contains(Map.entry(name, value))) {
+            return true;
+        }
+        boolean mayBeToken = value.length() >= SourceTokens.LEAST_CHARS;
+        if (mayBeToken && !PackageKeys.isFile(link, parameters)) {
+            throw new BadInput("its parameter " + name + " may name the key or be a token; without --leave-keys every"
+                    + " home gets the URL as it is, and " + COPY_REMEDY);
+        }
+        return mayBeToken;
     }
 
     /** Each player fills in a variable that is left with a value of its own, so that stays. */
