@@ -703,6 +703,30 @@ class SourceBytesTest extends PackageStage {
     }
 
     @Test
+    void aScriptThatFailsWithoutAParameterIsSoonLeftInPeace() throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist("", "a.ts?start=0"))
+                : ask.query().isEmpty() ? status(500) : ok(media("video"));
+        publish(edition("/v.m3u8"));
+
+        assertThat(cluster.text("show/a.ts")).isEqualTo(media("video"));
+        assertThat(cdn.asked)
+                .filteredOn(ask -> ask.name().equals("a.ts") && ask.query().isEmpty())
+                .hasSizeBetween(1, 6);
+    }
+
+    @Test
+    void oneFailureDoesNotHideThatAQueryChooses() throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist("", "a.ts?lang=fr"))
+                : cdn.count("a.ts") == 1 ? status(503) : ok(media("in " + ask.query()));
+        publish(edition("/v.m3u8"));
+
+        assertThat(cluster.text("show/v.m3u8").lines()).doesNotContain("a.ts");
+        assertThat(played("v.m3u8")).containsExactly(media("in lang=fr"));
+    }
+
+    @Test
     void aFileThatIsReplacedOnceItHasBeenReadIsRefused() {
         AtomicInteger version = new AtomicInteger(1);
         String same = media("same".repeat(5000));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class ChoosingQueries {
     /** One parameter of one manifest's URLs. */
     private static final class Parameter {
         final Map<String, Integer> tries = new ConcurrentHashMap<>();
+        final AtomicInteger failures = new AtomicInteger();
         volatile boolean chooses;
 
         /** The source refuses a caller without it, as a fallback would. */
@@ -65,7 +67,7 @@ final class ChoosingQueries {
             boolean isDue = one.tries.containsKey(pair)
                     ? one.tries.getOrDefault(pair, 0) < TRIES
                     : one.tries.size() < MOST_VALUES;
-            if (!one.chooses && !one.isNeeded && isDue) {
+            if (!one.chooses && !one.isNeeded && one.failures.get() < TRIES && isDue) {
                 one.tries.merge(pair, 1, Integer::sum);
                 String rest =
                         pairs.stream().filter(other -> !other.equals(pair)).collect(Collectors.joining("&"));
@@ -76,6 +78,7 @@ final class ChoosingQueries {
                     one.isNeeded = e.isDenial();
                 } catch (IOException _) {
                     // The next file is tried, and this one's own reader says what is wrong.
+                    one.failures.incrementAndGet();
                 }
             }
             if (one.chooses) {
@@ -88,20 +91,21 @@ final class ChoosingQueries {
     private boolean differs(URI bare, URI whole, Kind kind, boolean mayGrow) throws IOException {
         FileRole role = Reference.whole(kind, "", whole, "").role();
         long bareSize =
-                web.withAnyToken(bare, (http, url) -> http.stat(url, role)).size();
+                askUnlisted(bare, whole, (http, url) -> http.stat(url, role)).size();
         long size = web.withAnyToken(whole, (http, url) -> http.stat(url, role)).size();
         long shared = Math.min(size, bareSize);
         int length = (int) Math.min(shared, SAMPLE_BYTES);
         WebFolder.Request<byte[]> sample =
                 (http, url) -> http.read(url, (shared - length) / 2, length, HttpSource.ANY_SIZE);
         return (size != bareSize && !mayGrow)
-                || !Arrays.equals(web.withAnyToken(bare, sample), web.withAnyToken(whole, sample));
+                || !Arrays.equals(askUnlisted(bare, whole, sample), web.withAnyToken(whole, sample));
     }
 
     /** Two readings of one playlist may differ, so it is known by a segment: one that both list, if there is any. */
     private boolean listsOthers(URI bare, URI whole) throws IOException {
-        List<URI> theirs = segmentsOf(bare);
-        List<URI> own = segmentsOf(whole);
+        WebFolder.Request<Body> read = (http, url) -> http.whole(url, MAX_PLAYLIST_BYTES, FileRole.MANIFEST);
+        List<URI> theirs = segmentsOf(askUnlisted(bare, whole, read));
+        List<URI> own = segmentsOf(web.withAnyToken(whole, read));
         if (own.isEmpty() || theirs.isEmpty()) {
             return own.size() != theirs.size();
         }
@@ -113,8 +117,20 @@ final class ChoosingQueries {
         return !theirs.contains(one) && differs(other, one, Kind.SEGMENT, true);
     }
 
-    private List<URI> segmentsOf(URI playlist) throws IOException {
-        Body body = web.withAnyToken(playlist, (http, url) -> http.whole(url, MAX_PLAYLIST_BYTES, FileRole.MANIFEST));
+    /** A script may fail for good without a parameter, so only the listed URL is waited for. */
+    private <T> T askUnlisted(URI bare, URI whole, WebFolder.Request<T> request) throws IOException {
+        WebFolder.Request<T> once = (http, url) -> request.to(http.once(), url);
+        try {
+            return web.withAnyToken(bare, once);
+        } catch (Refused e) {
+            throw e;
+        } catch (IOException _) {
+            web.withAnyToken(whole, request);
+            return web.withAnyToken(bare, once);
+        }
+    }
+
+    private static List<URI> segmentsOf(Body body) {
         return PlaylistLine.split(new String(body.bytes(), UTF_8)).stream()
                 .filter(PlaylistLine::isUri)
                 .flatMap(line ->

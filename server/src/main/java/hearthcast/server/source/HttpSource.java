@@ -107,7 +107,7 @@ public final class HttpSource {
 
     private final SourceAccess access;
     private final WebClient client;
-    private final Mirrors mirrors = new Mirrors();
+    private final Mirrors mirrors;
     private final int tries;
     private final boolean takesUnframed;
 
@@ -120,9 +120,23 @@ public final class HttpSource {
         this.takesUnframed = takesUnframed;
         this.access = access;
         this.client = new WebClient(access, patience);
+        this.mirrors = new Mirrors();
         this.tries = patience.tries;
         access.session().mirrors().forEach(mirrors::add);
         access.session().ownQueries().forEach(mirrors::keepFromOthers);
+    }
+
+    private HttpSource(HttpSource shared, int tries) {
+        this.takesUnframed = shared.takesUnframed;
+        this.access = shared.access;
+        this.client = shared.client;
+        this.mirrors = shared.mirrors;
+        this.tries = tries;
+    }
+
+    /** The same source and session, with one try for each request. */
+    public HttpSource once() {
+        return new HttpSource(this, 1);
     }
 
     /** Gives later requests this {@link Patience#stall}. */
