@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,27 @@ class MpdTimeTest extends CdnStage {
                                 .toEpochMilli()
                         + seen.segments().getLast().endMs())
                 .isBetween(nowMs - 5000, nowMs);
+    }
+
+    @Test
+    void segmentsAreTakenWhileTheTimeServerHangs() throws Exception {
+        CompletableFuture<Integer> answer = new CompletableFuture<>();
+        nowMs = 1_012_700;
+        // With segments of 20 s, a request is given up only after as long.
+        cdn.script = ask -> switch (ask.name()) {
+            case "m.mpd" -> ok(timed("http-iso", "time").replace("duration='2'", "duration='20'"));
+            case "time" -> status(cdn.count("time") == 2 ? answer.join() : 503);
+            default -> segment(ask);
+        };
+        try {
+            startWhenReady("/m.mpd");
+            run(12);
+
+            assertThat(track(0)).contains("video 49", "video 50");
+            assertThat(cdn.count("time")).as("the second request is still open").isLessThan(3);
+        } finally {
+            answer.complete(503);
+        }
     }
 
     @Test

@@ -27,6 +27,7 @@ final class SourceClock {
     private static final long LEAST_ERROR_MS = 3000;
 
     private final LiveTitle title;
+    private final LiveRounds<SourceClock, String> rounds = new LiveRounds<>();
     private final Deque<Long> leadsMs = new ArrayDeque<>();
     private long statedMs = Mpd.UNKNOWN;
     private long askMs = Long.MIN_VALUE;
@@ -75,13 +76,18 @@ final class SourceClock {
     }
 
     private void ask(Reference clock, long nowMs) {
-        if (nowMs >= askMs) {
+        if (nowMs >= askMs && !rounds.isRunning(this)) {
             askMs = nowMs + (askMs == Long.MIN_VALUE ? FIRST_ASKS_EVERY_MS : ASKS_EVERY_MS);
-            try {
-                take(new String(title.source.read(clock, MAX_ANSWER_BYTES).bytes(), UTF_8).strip());
-            } catch (BadInput | UncheckedIOException _) {
-                // The last reading holds.
-            }
+            rounds.start(this, () -> answerOf(clock));
+        }
+        rounds.await(false, nowMs).forEach(this::take);
+    }
+
+    private String answerOf(Reference clock) {
+        try {
+            return new String(title.source.read(clock, MAX_ANSWER_BYTES).bytes(), UTF_8).strip();
+        } catch (BadInput | UncheckedIOException _) {
+            return ""; // The last reading holds.
         }
     }
 
