@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -197,7 +198,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     }
 
     /** Starts to keep a lease on this origin's share, and pledges to send under no other. Call it once, after {@link #start}. */
-    public OriginShare leaseShare(String seat) {
+    public OriginShare leaseShare(Function<ServerSettings, String> seat) {
         Listing now = listing();
         OriginShare share = new OriginShare(client, threads, listedAs(now).orElse(me), seat, now.settings());
         onChange(() -> share.follow(listing().settings()));

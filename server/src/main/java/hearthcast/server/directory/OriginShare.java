@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,20 +31,27 @@ public final class OriginShare {
 
     private final AdminClient client;
     private final Executor threads;
-    private final String seat;
+    private final Function<ServerSettings, String> seatUnder;
     private final ShareLease<Server> lease;
 
     /** The grantors to which a call is under way, each with the renewals that wait for the next. */
     private final Map<Server, List<ShareLease.Renewal<Server>>> waiting = new HashMap<>();
 
     private volatile Server me;
+    private volatile String seat;
     private volatile Runnable listener = () -> {};
     private boolean isListed;
 
-    OriginShare(AdminClient client, Executor threads, Server listed, String seat, ServerSettings settings) {
+    OriginShare(
+            AdminClient client,
+            Executor threads,
+            Server listed,
+            Function<ServerSettings, String> seatUnder,
+            ServerSettings settings) {
         this.client = client;
         this.threads = threads;
-        this.seat = seat;
+        this.seatUnder = seatUnder;
+        seat = seatUnder.apply(settings);
         me = listed;
         isListed = settings.cap().admits(listed.index(), seat);
         lease = new ShareLease<>(listed.index(), settings.capTable(), BootClock.nowUs());
@@ -65,6 +73,7 @@ public final class OriginShare {
 
     synchronized void follow(ServerSettings settings) {
         Server listed = settings.capTable().origins().get(me.index());
+        seat = seatUnder.apply(settings);
         isListed = listed != null && listed.isSameAs(me) && settings.cap().admits(me.index(), seat);
         if (listed != null && isListed) {
             me = listed;

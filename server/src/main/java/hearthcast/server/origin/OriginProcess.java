@@ -117,7 +117,7 @@ public final class OriginProcess implements AutoCloseable {
         loop = resources.add(new Loop("origin"));
         loop.requireSocketQueues();
         directory = resources.add(DirectorySync.start(cluster, me, dataDir, admin));
-        leased = directory.leaseShare(Seat.of(me, dataDir));
+        leased = directory.leaseShare(Seat.of(me, directory.listing().settings(), dataDir));
         Verifier verifier = directory.verifier();
         store = resources.add(
                 new OriginStore(dataDir.resolve("segments"), verifier, directory::manifestKeys, ids(directory)));

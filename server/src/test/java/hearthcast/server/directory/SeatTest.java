@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,12 +28,31 @@ class SeatTest {
     @Test
     void aSeatOutlastsANewDiskOrANewMachineButNotBothNorANewAddress() throws IOException {
         Path disk = folder("disk");
-        String seat = Seat.of("first", "192.0.2.1", disk);
+        String seat = seat("first", "192.0.2.1", disk);
 
-        assertThat(Seat.of("first", "192.0.2.1", folder("new disk"))).isEqualTo(seat);
-        assertThat(Seat.of("second", "192.0.2.1", disk)).isEqualTo(seat);
-        assertThat(Seat.of("second", "192.0.2.1", folder("its own"))).isNotEqualTo(seat);
-        assertThat(Seat.of("first", "192.0.2.2", disk)).isNotEqualTo(seat);
+        assertThat(seat("first", "192.0.2.1", folder("new disk"))).isEqualTo(seat);
+        assertThat(seat("second", "192.0.2.1", disk)).isEqualTo(seat);
+        assertThat(seat("second", "192.0.2.1", folder("its own"))).isNotEqualTo(seat);
+        assertThat(seat("first", "192.0.2.2", disk)).isNotEqualTo(seat);
+    }
+
+    @Test
+    void aSnapshotOnAnotherMachineLosesTheSeatOnceHomesAreSentThere() throws IOException {
+        Path disk = folder("disk");
+        List<String> before = List.of("192.0.2.1");
+        List<String> after = List.of("192.0.2.2");
+        Seat.Place second = new Seat.Place("second", "0.0.0.0", "its snapshot");
+        String seat = Seat.of(new Seat.Place("first", "0.0.0.0", "a volume"), before, disk)
+                .apply(before);
+
+        Function<List<String>, String> startedEarly = Seat.of(second, before, disk);
+        assertThat(startedEarly.apply(before)).isEqualTo(seat);
+        assertThat(startedEarly.apply(after)).isNotEqualTo(seat);
+        assertThat(Seat.of(second, after, disk).apply(after)).isEqualTo(startedEarly.apply(after));
+
+        assertThat(Seat.of(new Seat.Place("a new container", "0.0.0.0", "a volume"), after, disk)
+                        .apply(after))
+                .isEqualTo(seat);
     }
 
     @Test
@@ -44,7 +64,7 @@ class SeatTest {
                 running.add(cluster.follow(witness));
             }
             try (Follower old = cluster.follow(origin)) {
-                OriginShare share = old.sync().leaseShare("old");
+                OriginShare share = old.sync().leaseShare(_ -> "old");
                 eventually(
                         "it has claimed",
                         () -> !old.sync().listing().settings().cap().seats().isEmpty());
@@ -52,7 +72,7 @@ class SeatTest {
             }
 
             try (Follower replacement = cluster.follow(origin)) {
-                OriginShare share = replacement.sync().leaseShare("new");
+                OriginShare share = replacement.sync().leaseShare(_ -> "new");
                 assertThat(share.bytesPerS()).isZero();
                 assertThat(replacement.admin().status().problems()).anyMatch(problem -> problem.contains("--stopped"));
                 assertThat(cluster.control().unseatedOrigins()).isEqualTo(Map.of(origin, "new"));
@@ -75,7 +95,8 @@ class SeatTest {
                     .isPositive();
             for (String seat : List.of("old", "new")) {
                 try (Follower again = cluster.follow(origin)) {
-                    assertThat(again.sync().leaseShare(seat).bytesPerS() > 0).isEqualTo(seat.equals("new"));
+                    assertThat(again.sync().leaseShare(_ -> seat).bytesPerS() > 0)
+                            .isEqualTo(seat.equals("new"));
                 }
             }
         }
@@ -92,6 +113,11 @@ class SeatTest {
         assertThat(taken.admits(0, "old")).isFalse();
         assertThat(taken.heldBytesPerS()).isEqualTo(900);
         assertThat(taken.confirm(1, 5).confirm(2, 5).shares()).allMatch(share -> share.granted() == 300);
+    }
+
+    private static String seat(String machine, String address, Path folder) {
+        return Seat.of(new Seat.Place(machine, address, machine + folder), List.of(address), folder)
+                .apply(List.of(address));
     }
 
     private Path folder(String name) throws IOException {
