@@ -131,7 +131,11 @@ public record CapSplit(
                 .mapToObj(origin -> new CapTable.Holding(
                         shares.get(origin).granted,
                         shares.get(origin).awaitsConfirmation() ? cutInVersion(origin) : 0,
-                        tenure(origin)))
+                        tenure(origin),
+                        // One of 0.5.0 claims no seat, and as one of two takes whatever it is granted.
+                        seats.containsKey(origin)
+                                && termsVersion > 0
+                                && tenure(origin).pledgedInVersion() == termsVersion))
                 .toList();
         boolean settled = termsVersion > 0
                 && directory.values().stream().noneMatch(Share::awaitsConfirmation)

@@ -84,7 +84,7 @@ public record ServerSettings(
         List<String> notes = new ArrayList<>();
         cap.tenures().forEach((origin, tenure) -> {
             long held = cap.shares().get(origin).held();
-            String standing = "origin-" + origin + (tenure.retired() ? " is retired" : " is silent");
+            String standing = "origin-" + origin + (tenure.retired() ? " is retired" : " is silent or standing back");
             if (tenure.presence() != Tenure.Presence.PRESENT && held > 0) {
                 notes.add(
                         standing + ", but " + Mbps.format(held) + " Mbps is held for it while it may still be sending");
@@ -106,9 +106,10 @@ public record ServerSettings(
                 spec.origins().stream().filter(isUnheard).map(Server::index).toList();
         boolean mostWitnesses = 2 * table.witnesses().stream().filter(isUnheard).count()
                 > table.witnesses().size();
-        // A move takes most of both, so otherwise a server that was heard knows that it began.
+        // A move takes most witnesses and two origins at least, so otherwise a server that was heard knows that it
+        // began.
         boolean mayHaveGained =
-                (mostWitnesses && 2 * origins.size() > spec.origins().size())
+                (mostWitnesses && origins.size() >= Math.min(2, spec.origins().size()))
                         || cap.shares().stream().anyMatch(CapSplit.Share::awaitsConfirmation);
         boolean canRenew = origins.size() >= (mostWitnesses ? 1 : table.terms().quorum());
         return mayHaveGained && canRenew && !cap.tenures().isEmpty() ? with(cap.allHeldBy(origins, version)) : this;

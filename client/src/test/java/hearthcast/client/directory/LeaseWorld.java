@@ -36,6 +36,11 @@ final class LeaseWorld {
         private final long bootUs = random.nextInt(1 << 30);
         final Set<Host> deafTo = new HashSet<>();
         boolean up = true;
+        boolean lends = true;
+
+        /** Until then it takes no newer directory, though it answers. */
+        long lagsUntilUs;
+
         long pausedUntilUs;
         int version = 1;
         private boolean heardControl;
@@ -228,7 +233,7 @@ final class LeaseWorld {
     }
 
     private void tick(Host host) {
-        if (random.nextInt(3) == 0) {
+        if (random.nextInt(3) == 0 && nowUs >= host.lagsUntilUs) {
             followDirectory(host);
         }
         if (host.equals(leader) && nowUs % (5 * TICK_US) == 0 && host.heardControl) {
@@ -236,6 +241,7 @@ final class LeaseWorld {
         }
         ShareLease<Host> lease = host.lease;
         if (lease != null) {
+            lease.lend(host.lends, host.clockUs());
             lease.poll(host.clockUs()).forEach(renewal -> renew(host, lease, renewal));
             if (random.nextInt(10) == 0 && lease.mayConfirm(host.clockUs())) {
                 confirm(host);
@@ -286,8 +292,9 @@ final class LeaseWorld {
                 && host.findsMost(host.table().witnesses(), each -> each.heardControl && each.version >= version)) {
             send(host, leader, () -> {
                 if (canCommit()) {
-                    commit((split, _) ->
-                            pledges ? split.pledge(host.origin, version) : split.confirm(host.origin, version));
+                    commit((split, next) -> pledges
+                            ? split.claim(host.origin, "its seat", next).pledge(host.origin, version)
+                            : split.confirm(host.origin, version));
                 }
             });
         }

@@ -36,6 +36,87 @@ class LeasedCapTest {
         });
     }
 
+    @Test
+    void soItDoesWhileOriginsStandBackAndServersLag() {
+        IntStream.range(0, Integer.getInteger("seeds", 300)).parallel().forEach(seed -> {
+            LeaseWorld world = new LeaseWorld(seed, 2 + seed % 4 / 2);
+            Random random = world.random;
+            world.loss = seed % 3 * 0.05;
+            for (int step = 0; step < 60; step++) {
+                world.run(random.nextDouble() * (random.nextBoolean() ? 2 : 20));
+                Host origin = List.copyOf(world.origins.values()).get(random.nextInt(world.origins.size()));
+                int choice = random.nextInt(20);
+                if (choice < 6) {
+                    origin.lends = !origin.lends;
+                } else if (choice < 8) {
+                    world.hosts.get(random.nextInt(world.hosts.size())).lagsUntilUs = world.nowUs + 40_000_000;
+                } else if (choice < 10 && world.canCommit()) {
+                    operate(world, random);
+                } else if (choice < 13) {
+                    world.mend();
+                } else {
+                    harm(world, random);
+                }
+            }
+            world.mend();
+            world.hosts.forEach(host -> host.lends = true);
+            world.loss = 0;
+            world.stopRetired();
+            world.run(80);
+            assertThat(world.usableShare()).as("seed %d", seed).isGreaterThan(ALL);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void addedOriginsLeaveTheCapToTheFirstUntilTheyTakeRequests(int added) {
+        LeaseWorld world = running(1);
+        for (int index = 1; index <= added; index++) {
+            world.add(index);
+            world.origin(index).lends = false;
+        }
+        world.run(20);
+        assertThat(world.origin(0).bytesPerS()).isEqualTo(LeaseWorld.CAP);
+        world.controls.forEach(Host::crash);
+        world.run(40);
+        assertThat(world.origin(0).bytesPerS()).isEqualTo(LeaseWorld.CAP);
+
+        world.mend();
+        world.hosts.forEach(host -> host.lends = true);
+        world.run(15);
+        assertThat(world.origins.values()).map(Host::bytesPerS).containsOnly(LeaseWorld.CAP / (1 + added));
+    }
+
+    @Test
+    void oneOfTwoThatStoodBackGetsItsHalfThoughTheOtherIsCutOffWithIt() {
+        LeaseWorld world = running(2);
+        world.origin(1).lends = false;
+        world.run(20);
+        assertThat(world.origin(0).bytesPerS()).isEqualTo(LeaseWorld.CAP);
+
+        world.cutOff(List.of(world.origin(0)));
+        world.origin(1).lends = true;
+        world.run(20);
+
+        assertThat(world.origins.values()).map(Host::bytesPerS).containsOnly(LeaseWorld.CAP / 2);
+    }
+
+    @Test
+    void aShareStaysPutWhileMostOfControlHasYetToApplyItsCut() {
+        LeaseWorld world = running(3);
+        Host apart = world.origin(0);
+        List<Host> lagging = world.controls.subList(1, 3);
+        lagging.forEach(replica -> replica.lagsUntilUs = world.nowUs + 40_000_000);
+        world.hosts.stream().filter(host -> !lagging.contains(host)).forEach(host -> host.deafTo.add(apart));
+
+        world.run(39);
+        assertThat(world.split().shares().getFirst().granted()).isZero();
+        assertThat(apart.bytesPerS()).isEqualTo(LeaseWorld.CAP / 3);
+
+        world.run(20);
+        assertThat(world.origin(1).bytesPerS()).isEqualTo(LeaseWorld.CAP / 2);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 12, 40, 64})
     void theSharesOfALostSiteMoveWithinThirtySecondsAndComeBack(int origins) {

@@ -25,8 +25,13 @@ public record CapTable<S>(
      * One origin's share.
      *
      * @param cutInVersion 0, or the version that the origin must be shown to keep to before more of the cap is free
+     * @param leasesSurplus whether it has undertaken to pass the even share of these very terms only under a lease
      */
-    public record Holding(long grantedBytesPerS, long cutInVersion, Tenure tenure) {}
+    public record Holding(long grantedBytesPerS, long cutInVersion, Tenure tenure, boolean leasesSurplus) {
+        public Holding(long grantedBytesPerS, long cutInVersion, Tenure tenure) {
+            this(grantedBytesPerS, cutInVersion, tenure, false);
+        }
+    }
 
     /** A cluster with one origin. */
     public static <S> CapTable<S> ofOne(S origin, long bytesPerS) {
@@ -39,12 +44,12 @@ public record CapTable<S>(
         return origins.containsKey(origin) ? holdings.get(origin).grantedBytesPerS : 0;
     }
 
-    /** One of one or two origins has nothing to pledge, unless there were more. */
+    /** A lone origin has nothing to pledge, unless there were more. */
     public boolean awaitsPledge(int origin) {
         Tenure tenure = tenure(origin);
         return origins.containsKey(origin)
                 && tenure.pledgedInVersion() < termsVersion
-                && (terms.quorum() > 1 || !tenure.terms().equals(LeaseTerms.NONE));
+                && (origins.size() > 1 || !tenure.terms().equals(LeaseTerms.NONE));
     }
 
     Tenure tenure(int origin) {

@@ -15,6 +15,8 @@ import java.util.Map;
  * the origins, or failing that most witnesses. The {@link ShareWarden} moves a share only after a lease's length in which
  * none of the three could have granted it.
  *
+ * <p>One of two origins needs no lease on its even share, but only on the <em>surplus</em> that it has while the other stands back.
+ *
  * <p>Control can stop while a share is on its way, which would leave it unused. So all origins together may make a
  * <em>pact</em>: each promises to keep to an even share for a while, and the one that asked may then use as much.
  *
@@ -36,6 +38,9 @@ public final class ShareLease<S> {
 
     private static final long RETRY_US = 400_000;
 
+    /** An origin that catches up sooner keeps its share, since each move leaves that unused for a few seconds. */
+    private static final long STANDS_BACK_US = 4_000_000;
+
     /** In the order in which they are asked, which is that of their number. */
     public enum Grantors {
         CONTROL,
@@ -49,7 +54,9 @@ public final class ShareLease<S> {
         DEAF,
         IN_TOUCH,
         /** It also knows that it is taken for absent, so this is no old message that has come late. */
-        RETURNING
+        RETURNING,
+        /** It takes no requests, so the others should have its share. */
+        STANDING_BACK
     }
 
     /** A grantor's answer. If it agrees to a pact and was asked for a promise, it has made one. */
@@ -70,7 +77,7 @@ public final class ShareLease<S> {
                 Grantors kind, List<S> grantors, CapTable<S> table, Footing footing, boolean binding, long askedUs) {
             this.kind = kind;
             this.grantors = grantors;
-            this.quorum = kind == Grantors.ORIGINS ? table.terms().quorum() - 1 : CapTable.most(grantors);
+            this.quorum = kind == Grantors.ORIGINS ? Math.max(1, table.terms().quorum() - 1) : CapTable.most(grantors);
             this.table = table;
             this.footing = footing;
             this.binding = binding;
@@ -106,6 +113,7 @@ public final class ShareLease<S> {
     private long dueUs;
     private long controlAnsweredUs = Times.LONG_AGO;
     private long allAgreedUs = Times.LONG_AGO;
+    private long givesUpUs = Times.NEVER;
 
     /** The table must be one that control or most witnesses have vouched for since the start. */
     public ShareLease(int me, CapTable<S> table, long nowUs) {
@@ -124,8 +132,8 @@ public final class ShareLease<S> {
 
     /** Takes a newer directory. */
     public void follow(CapTable<S> next, long nowUs) {
-        if (needsNobody()) {
-            leases.add(new Span(granted(), nowUs + LEASE_US, table.termsVersion()));
+        if (unleased() > 0) {
+            leases.add(new Span(Math.min(granted(), unleased()), nowUs + LEASE_US, table.termsVersion()));
         }
         if (next.grantedBytesPerS(me) > granted()) {
             dueUs = nowUs;
@@ -133,9 +141,19 @@ public final class ShareLease<S> {
         table = next;
     }
 
+    /** Says whether the origin takes requests. */
+    public void lend(boolean on, long nowUs) {
+        givesUpUs = on ? Times.NEVER : Math.min(givesUpUs, nowUs + STANDS_BACK_US);
+    }
+
+    /** Whether it wants no share. */
+    public boolean standsBack(long nowUs) {
+        return nowUs >= givesUpUs;
+    }
+
     /** What the origin may send at this moment. */
     public long bytesPerS(long nowUs) {
-        long leased = needsNobody() ? Long.MAX_VALUE : 0;
+        long leased = unleased();
         for (Span lease : leases) {
             leased = nowUs < lease.untilUs ? Math.max(leased, lease.bytesPerS) : leased;
         }
@@ -162,7 +180,7 @@ public final class ShareLease<S> {
     public List<Renewal<S>> poll(long nowUs) {
         leases.removeIf(lease -> nowUs >= lease.untilUs);
         promises.removeIf(promise -> nowUs >= promise.untilUs);
-        if (!table.origins().containsKey(me) || (needsNobody() && !isShort())) {
+        if (!table.origins().containsKey(me) || (needsNobody() && !isShort() && !standsBack(nowUs))) {
             dueUs = nowUs;
             return List.of();
         }
@@ -178,6 +196,7 @@ public final class ShareLease<S> {
                 // Promises that make no pact would only hold the others back, so all must have agreed a moment ago.
                 boolean binding = kind == Grantors.ORIGINS
                         && isShort()
+                        && !standsBack(nowUs)
                         && nowUs - allAgreedUs < 3 * RENEW_US
                         && agree(table.termsVersion(), true, nowUs);
                 renewals.add(new Renewal<>(kind, grantors(kind), table, footing(nowUs), binding, nowUs));
@@ -249,6 +268,9 @@ public final class ShareLease<S> {
         if (nowUs - controlAnsweredUs > 2 * RENEW_US) {
             return Footing.DEAF;
         }
+        if (standsBack(nowUs)) {
+            return Footing.STANDING_BACK;
+        }
         return table.tenure(me).presence() == Tenure.Presence.ABSENT ? Footing.RETURNING : Footing.IN_TOUCH;
     }
 
@@ -261,6 +283,10 @@ public final class ShareLease<S> {
     }
 
     private boolean needsNobody() {
-        return table.terms().quorum() <= 1;
+        return table.terms().quorum() <= 1 && granted() <= unleased();
+    }
+
+    private long unleased() {
+        return table.terms().quorum() <= 1 ? table.terms().evenBytesPerS() : 0;
     }
 }

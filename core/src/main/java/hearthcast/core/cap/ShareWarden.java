@@ -95,13 +95,13 @@ public final class ShareWarden<S> {
         Set<Long> awaited = new HashSet<>();
         for (int origin = 0; origin < table.holdings().size(); origin++) {
             Tenure tenure = table.tenure(origin);
-            if (tenure.presence() == Presence.ABSENT
-                    && isPresent(origin, nowUs)
-                    && footings.get(origin) == ShareLease.Footing.RETURNING) {
+            ShareLease.Footing footing = isPresent(origin, nowUs) ? footings.get(origin) : ShareLease.Footing.DEAF;
+            boolean isGone =
+                    nowUs - heardUs.getOrDefault(origin, startedUs) > ABSENT_US && tenure.endsWithout(steady | stopped);
+            if (tenure.presence() == Presence.ABSENT && footing == ShareLease.Footing.RETURNING) {
                 findings.back.add(origin);
             } else if (tenure.presence() == Presence.PRESENT
-                    && nowUs - heardUs.getOrDefault(origin, startedUs) > ABSENT_US
-                    && tenure.endsWithout(steady | stopped)) {
+                    && (isGone || footing == ShareLease.Footing.STANDING_BACK)) {
                 findings.absent.add(origin);
             }
             long version = table.holdings().get(origin).cutInVersion();
@@ -127,9 +127,13 @@ public final class ShareWarden<S> {
 
     private boolean hasExpired(CapTable<S> table, int origin, Cut<S> cut, long stopped, long nowUs) {
         long knowing = bits(table, other -> cut.knowing.contains(table.origins().get(other)));
+        CapTable.Holding holding = table.holdings().get(origin);
+        boolean losesSurplus = holding.leasesSurplus()
+                && holding.grantedBytesPerS() >= table.terms().evenBytesPerS()
+                && (knowing | 1L << origin) == table.terms().origins();
         return cut.isKnownToMost(table.witnesses())
                 && cut.isKnownToMost(table.controls())
-                && table.tenure(origin).endsWithout(knowing | stopped)
+                && (losesSurplus || holding.tenure().endsWithout(knowing | stopped))
                 && nowUs - cut.fencedUs.computeIfAbsent(origin, _ -> nowUs) >= ShareLease.OUTLASTED_US;
     }
 

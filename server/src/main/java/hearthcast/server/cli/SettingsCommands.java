@@ -10,16 +10,19 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.client.hls.Uris;
 import hearthcast.common.io.Mbps;
+import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.cli.Options;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.origin.OnlyCopies;
+import hearthcast.server.origin.OriginProcess;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -112,8 +115,8 @@ public final class SettingsCommands {
             Listing listing = control.listing();
             ClusterSpec was = listing.settings().spec();
             ClusterSpec spec = cluster.spec();
-            if (spec.equals(was)
-                    && (!stopped || listing.settings().cap().retiredHolders().isEmpty())) {
+            CapSplit split = listing.settings().cap();
+            if (spec.equals(was) && (!stopped || split.withRetiredStopped().equals(split))) {
                 return finish(
                         cluster,
                         control,
@@ -171,9 +174,18 @@ public final class SettingsCommands {
                 while (status == DONE) {
                     ServerSettings settings = control.listing().settings();
                     List<Server> waiting =
-                            List.copyOf(ServerSurvey.of(client, settings.originsWithoutShare(), PROBE_TIMEOUT)
+                            ServerSurvey.of(client, settings.originsWithoutShare(), PROBE_TIMEOUT)
                                     .answers()
-                                    .keySet());
+                                    .entrySet()
+                                    .stream()
+                                    .filter(origin -> origin.getValue().sum(OriginProcess.LENDING) > 0
+                                            || settings.cap()
+                                                            .tenure(origin.getKey()
+                                                                    .index())
+                                                            .presence()
+                                                    == Tenure.Presence.PRESENT)
+                                    .map(Map.Entry::getKey)
+                                    .toList();
                     if (waiting.isEmpty() && settings.cap().retiredHolders().isEmpty()) {
                         break;
                     }

@@ -69,7 +69,7 @@ final class ShareDesk implements AutoCloseable {
         admin.metrics()
                 .gauge(
                         "control_origins_absent",
-                        "Origins that have fallen silent, and lost their shares of the cap.",
+                        "Origins that are silent or standing back, and have lost their shares of the cap.",
                         () -> (double) split().tenures().values().stream()
                                 .filter(tenure -> tenure.presence() == Tenure.Presence.ABSENT)
                                 .count());
@@ -145,7 +145,9 @@ final class ShareDesk implements AutoCloseable {
         if (found.changeShares()) {
             log.commit(
                     ControlEntry.REPEATABLE, new Command.ReviewShares(found.absent(), found.back(), found.expired()));
-            found.absent().forEach(origin -> LOG.warn("origin-{} is silent, and loses its share of the cap", origin));
+            found.absent()
+                    .forEach(origin ->
+                            LOG.warn("origin-{} is silent or standing back, and loses its share of the cap", origin));
             found.back().forEach(origin -> LOG.info("origin-{} is back, and gets a share of the cap again", origin));
             found.expired().keySet().forEach(origin -> LOG.info("The earlier lease of origin-{} has run out", origin));
         }

@@ -245,6 +245,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             return "its share of the cap belongs to another host that ran as " + me.name()
                     + "; make sure that it has stopped there, and run `apply --stopped`";
         }
+        if (share != null && share.standsBack()) {
+            return null;
+        }
         if (listedAs(now).filter(now.settings().originsWithoutShare()::contains).isPresent()) {
             return "it has no share of the cap until " + now.settings().shareAwaits();
         }

@@ -67,6 +67,15 @@ public final class OriginShare {
         listener = task;
     }
 
+    /** While the origin takes no requests, the others get its share. */
+    public synchronized void lend(boolean on) {
+        lease.lend(on, BootClock.nowUs());
+    }
+
+    synchronized boolean standsBack() {
+        return lease.standsBack(BootClock.nowUs());
+    }
+
     String seat() {
         return seat;
     }

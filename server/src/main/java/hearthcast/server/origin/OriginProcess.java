@@ -51,6 +51,9 @@ import org.slf4j.LoggerFactory;
 public final class OriginProcess implements AutoCloseable {
     public static final int DEFAULT_CACHE_GB = 20;
 
+    /** A gauge, which is 0 while the origin wants no share of the cap. */
+    public static final String LENDING = "origin_lending";
+
     private static final Logger LOG = LoggerFactory.getLogger(OriginProcess.class);
 
     /** An idle connection takes about 3 KB of the heap. */
@@ -281,6 +284,7 @@ public final class OriginProcess implements AutoCloseable {
         boolean on = !repair.isFarBehind() && !(disk.isStuck() && repair.isAnotherAble());
         lending = on;
         origin.with(core -> core.lend(on));
+        leased.lend(on);
         return DECIDE_EVERY;
     }
 
@@ -377,9 +381,7 @@ public final class OriginProcess implements AutoCloseable {
         metrics.gauge("origin_channels_kept", "Live editions that it stores and announces.", () -> liveTitles.size());
         metrics.counter("origin_segments_repaired", "Segments fetched from other origins.", repair::repaired);
         metrics.gauge(
-                "origin_lending",
-                "0 while it leaves requests to the others, being far behind or stuck.",
-                () -> lending ? 1 : 0);
+                LENDING, "0 while it leaves requests to the others, being far behind or stuck.", () -> lending ? 1 : 0);
         metrics.gauge("origin_swept_version", "The directory whose purges are all done.", janitor::sweptVersion);
         metrics.gauge("origin_cache_bytes", "Disk that segments of in-place titles take.", cache::usedBytes);
         sources.report(admin);
