@@ -34,6 +34,7 @@ import java.util.stream.Stream;
  * @param directory each scheduler's by its address, and one for all of control. Empty in what 0.4.0 stored, until {@link #withDirectory}.
  * @param tenures the origins', by index, other than {@link Tenure#FIXED}
  * @param seats by index, the one place from which each origin's share may be used, once an origin has claimed it
+ * @param needs by address, what each scheduler has asked for beyond its usual share
  * @param termsVersion see {@link CapTable}
  */
 public record CapSplit(
@@ -49,8 +50,11 @@ public record CapSplit(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<Integer, String> seats,
 
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Long> needs,
+
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long termsVersion) {
-    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), 0);
+    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
 
     /** Under any cap, even 0, a scheduler may send about two heads a second. Otherwise no revocation would reach a home. */
     public static final long LEAST_OF_SCHEDULER = 4_000;
@@ -119,6 +123,10 @@ public record CapSplit(
         tenures.values().removeIf(Tenure.FIXED::equals);
         tenures = Collections.unmodifiableMap(tenures);
         seats = Map.copyOf(seats);
+        needs = new TreeMap<>(needs);
+        needs.keySet().retainAll(directory.keySet());
+        needs.values().removeIf(more -> more <= 0);
+        needs = Collections.unmodifiableMap(needs);
     }
 
     public Tenure tenure(int origin) {
@@ -276,7 +284,7 @@ public record CapSplit(
                 .alsoHeld(other.directory.getOrDefault(key, Share.none(version)), version));
         Map<Integer, Tenure> either = new HashMap<>(tenures);
         other.tenures.forEach((origin, tenure) -> either.merge(origin, tenure, Tenure::or));
-        return new CapSplit(bytesPerS, origins, suppliers, either, seats, version).withOtherGrantors(version);
+        return new CapSplit(bytesPerS, origins, suppliers, either, seats, needs, version).withOtherGrantors(version);
     }
 
     /** The origin has stored this version of the directory and keeps to its share in it. */
@@ -294,6 +302,20 @@ public record CapSplit(
         Map<String, Share> next = new HashMap<>(directory);
         next.computeIfPresent(scheduler, (_, share) -> share.confirmed(version));
         return with(shares, next).raised();
+    }
+
+    /** Has the origins make room for this scheduler to send so much, out of half of their part. With 0 it needs only the usual again. */
+    public CapSplit need(String scheduler, long neededBytesPerS, long version) {
+        List<Integer> origins =
+                indexes().filter(origin -> !tenure(origin).retired()).boxed().toList();
+        // An origin of 0.5.0, which claims no seat, would reckon the even share of a pact without it.
+        boolean mayHaveMore = neededBytesPerS > 0 && seats.keySet().containsAll(origins);
+        Map<String, Long> next = new HashMap<>(needs);
+        next.put(scheduler, mayHaveMore ? neededBytesPerS - usual(scheduler) : 0);
+        CapSplit needy = new CapSplit(bytesPerS, shares, directory, tenures, seats, next, termsVersion);
+        return needy.equals(this)
+                ? this
+                : needy.onNewTerms(version).lowered(version).raised();
     }
 
     /** The indexes of retired origins that may still be sending. */
@@ -348,32 +370,32 @@ public record CapSplit(
 
     private CapSplit onNewTerms(long version) {
         LeaseTerms terms = terms();
-        return new CapSplit(bytesPerS, shares, directory, tenures, seats, version)
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, version)
                 .withEach(tenure -> tenure.terms().equals(LeaseTerms.NONE)
                         ? tenure
                         : tenure.pledged(tenure.terms().or(terms), tenure.pledgedInVersion()));
     }
 
     private CapSplit with(List<Share> origins, Map<String, Share> suppliers) {
-        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, termsVersion);
+        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, needs, termsVersion);
     }
 
     private CapSplit with(int origin, UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.put(origin, change.apply(tenure(origin)));
-        return new CapSplit(bytesPerS, shares, directory, next, seats, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, termsVersion);
     }
 
     private CapSplit withSeat(int origin, String seat) {
         Map<Integer, String> next = new HashMap<>(seats);
         next.compute(origin, (_, _) -> seat.isEmpty() ? null : seat);
-        return new CapSplit(bytesPerS, shares, directory, tenures, next, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, tenures, next, needs, termsVersion);
     }
 
     private CapSplit withEach(UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.replaceAll((_, tenure) -> change.apply(tenure));
-        return new CapSplit(bytesPerS, shares, directory, next, seats, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, termsVersion);
     }
 
     private static List<Integer> origins(ClusterSpec spec) {
@@ -395,7 +417,7 @@ public record CapSplit(
                 Collections.nCopies(Math.max(0, Collections.max(origins) + 1 - shares.size()), Share.none(version)));
         Map<String, Share> ofSuppliers = new HashMap<>();
         suppliers.forEach(key -> ofSuppliers.put(key, directory.getOrDefault(key, Share.none(version))));
-        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, termsVersion);
+        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, termsVersion);
         for (int origin = 0; origin < ofOrigins.size(); origin++) {
             if (origins.contains(origin) && tenure(origin).retired()) {
                 // The retired process may still run, and grant leases in this index's name.
@@ -453,6 +475,16 @@ public record CapSplit(
     }
 
     private long target(String supplier) {
+        Long more = needs.get(supplier);
+        if (more == null) {
+            return usual(supplier);
+        }
+        long spare =
+                bytesPerS - directory.keySet().stream().mapToLong(this::usual).sum();
+        return usual(supplier) + Math.clamp(spare / 2 / needs.size(), 0, more);
+    }
+
+    private long usual(String supplier) {
         long schedulers = directory.size() - 1L;
         long percent = bytesPerS / 100 * CONTROL_DIVISOR / (schedulers * CONTROL_DIVISOR + ClusterSpec.REPLICAS);
         long ofScheduler = Math.max(percent * USUAL_PERCENT, Math.min(percent * MOST_PERCENT, PAGE_BYTES));

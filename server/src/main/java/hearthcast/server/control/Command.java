@@ -189,6 +189,9 @@ sealed interface Command {
     /** The same, on the operator's word that the origin in the former seat has stopped. */
     record HandShareOver(String address, String seat) implements OfSettings {}
 
+    /** See {@link hearthcast.client.directory.CapSplit#need}. */
+    record NeedDirectoryShare(String scheduler, long bytesPerS) implements OfSettings {}
+
     /** What the leader's {@link hearthcast.core.cap.ShareWarden} has found. */
     record ReviewShares(List<Integer> absent, List<Integer> back, Map<Integer, Long> expired) implements OfSettings {
         public ReviewShares {

@@ -100,7 +100,16 @@ public final class OldControlLog implements StateMachine {
         View view = state.view();
         if (view != null && view.settings().cap().termsVersion() != 0) {
             CapSplit cap = view.settings().cap();
-            setCap(view, new CapSplit(cap.bytesPerS(), cap.shares(), cap.directory(), cap.tenures(), cap.seats(), 0));
+            setCap(
+                    view,
+                    new CapSplit(
+                            cap.bytesPerS(),
+                            cap.shares(),
+                            cap.directory(),
+                            cap.tenures(),
+                            cap.seats(),
+                            cap.needs(),
+                            0));
         }
     }
 

@@ -83,6 +83,8 @@ final class SettingsRules {
                 old.with(old.cap().review(found.absent(), found.back(), found.expired(), version));
             case Command.ConfirmDirectoryShare(String scheduler, long stored) ->
                 old.with(old.cap().confirm(scheduler, stored));
+            case Command.NeedDirectoryShare(String scheduler, long bytesPerS) ->
+                old.with(old.cap().need(scheduler, bytesPerS, version));
             case Command.ShareCapWithDirectory() ->
                 old.with(old.cap().withDirectory(old.cap().bytesPerS(), old.spec(), version));
             case Command.SetPeerUpload(boolean on) ->

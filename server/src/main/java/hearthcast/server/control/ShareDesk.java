@@ -60,6 +60,12 @@ final class ShareDesk implements AutoCloseable {
                 Access.SERVER,
                 0,
                 request -> commit(new Command.ClaimShare(request.query("origin"), request.query("seat"))));
+        admin.route(
+                "POST",
+                DirectorySync.NEED_SHARE,
+                Access.SERVER,
+                0,
+                request -> commit(new Command.NeedDirectoryShare(request.query("scheduler"), request.number("rate"))));
         Witnesses.serve(admin, () -> {
             ControlState.View view = inForce.get();
             return view == null ? Witnesses.UNSURE : view.version();

@@ -61,6 +61,7 @@ public final class DirectorySupply {
     private volatile @Nullable Listing stock;
     private final PollSchedule schedule = new PollSchedule();
     private final Watchers watchers = new Watchers(DirectorySupply::nowMs);
+    private final PageNeed pageNeed = new PageNeed();
     private boolean servesHomes;
     private volatile @Nullable ExcerptSource excerpts;
 
@@ -113,6 +114,10 @@ public final class DirectorySupply {
         }
     }
 
+    long neededBytesPerS() {
+        return pageNeed.bytesPerS(nowMs());
+    }
+
     /** Only for a server that supplies homes. */
     public void reportTo(Metrics metrics) {
         outlet.reportTo(metrics);
@@ -125,7 +130,8 @@ public final class DirectorySupply {
             awaitNewer(request.number("after"), Math.clamp(request.number("wait_ms"), 0, DirectoryOffer.MAX_WAIT_MS));
             return AdminReply.json(offer(request, 0, uncheckedMs.getAsLong(), stock(), Listing::signed));
         });
-        admin.route("GET", DirectoryOffer.PART, Access.SERVER, 0, request -> part(request, forServers));
+        admin.route(
+                "GET", DirectoryOffer.PART, Access.SERVER, 0, request -> AdminReply.bytes(part(request, forServers)));
         admin.route(
                 "GET",
                 TrustStore.ROUTE,
@@ -161,12 +167,7 @@ public final class DirectorySupply {
                         Lane.PRESSING, () -> AdminReply.json(trust.now().rotations())));
         listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, this::headForHome);
         listener.route("GET", ExcerptReply.POLL, Access.ANYONE, 0, this::excerpt);
-        listener.route(
-                "GET",
-                DirectoryOffer.PART,
-                Access.ANYONE,
-                0,
-                request -> outlet.pace(lane(request, Lane.PAGE, Lane.PAGE_AGAIN), () -> part(request, forHomes)));
+        listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, this::partForHome);
         listener.route(
                 "GET",
                 DirectoryOffer.REVOKED,
@@ -199,6 +200,14 @@ public final class DirectorySupply {
                         uncheckedMs.getAsLong(),
                         excerpts().listing(),
                         Listing::signed)));
+    }
+
+    private AdminReply partForHome(AdminRequest request) {
+        return outlet.pace(lane(request, Lane.PAGE, Lane.PAGE_AGAIN), () -> {
+            byte[] part = part(request, forHomes);
+            pageNeed.onAsked(part.length, nowMs());
+            return AdminReply.bytes(part);
+        });
     }
 
     /** A home that is refused keeps no place among the polls to come, since it goes by its own back-off. */
@@ -281,13 +290,13 @@ public final class DirectorySupply {
         return AdminReply.json(listing.keyring().isRevoked(request.number("home")));
     }
 
-    private AdminReply part(AdminRequest request, PartStock parts) throws IOException {
+    private byte[] part(AdminRequest request, PartStock parts) throws IOException {
         var _ = stock();
         byte[] bytes = parts.get(request.query("hash"));
         if (bytes == null) {
             throw new IOException("the directory has no such part now");
         }
-        return AdminReply.bytes(bytes);
+        return bytes;
     }
 
     private Listing stock() throws IOException {

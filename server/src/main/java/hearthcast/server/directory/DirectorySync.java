@@ -59,6 +59,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** And for its {@link CapSplit#claim claim}: {@code ?origin=ADDRESS&seat=SEAT}. */
     public static final String CLAIM_SHARE = "/shares/claim";
 
+    /** And for a scheduler's {@link CapSplit#need need}: {@code ?scheduler=ADDRESS&rate=BYTES_PER_SECOND}. */
+    public static final String NEED_SHARE = "/shares/need";
+
     /** The operator's word that a version is the newest, in place of control's. The answer is whether the server has it. */
     public static final String WAIVE = "/directory/waive";
 
@@ -400,6 +403,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         if (me.role() == Role.ORIGIN || me.role() == Role.SCHEDULER) {
             repeat(this::confirmShare);
         }
+        if (me.role() == Role.SCHEDULER) {
+            repeat(this::tellNeed);
+        }
     }
 
     private void pollControl(int index) throws InterruptedException {
@@ -500,6 +506,18 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         if (table.awaitsPledge(listed.index()) && !isUnseated(now) && share.mayConfirm()) {
             tellControl(PLEDGE_SHARE + "?origin=" + listed.index(), version, table.termsVersion());
             Thread.sleep(PLEDGE_EVERY);
+        }
+    }
+
+    private void tellNeed() throws InterruptedException {
+        ready.await();
+        Thread.sleep(SHARE_SETTLES);
+        Listing now = listing();
+        CapSplit split = now.settings().cap();
+        String address = listedAs(now).orElse(me).hostAndPort();
+        long needed = supply.neededBytesPerS();
+        if (!split.need(address, needed, now.version()).equals(split)) {
+            tellControl(NEED_SHARE + "?scheduler=" + AdminClient.encode(address) + "&rate=" + needed);
         }
     }
 
