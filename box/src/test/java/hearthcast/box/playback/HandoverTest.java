@@ -373,6 +373,32 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    void aLeapNamesNoSegmentThatWasNeverStored() throws Exception {
+        LiveChannel channel = onAir(encoder, "top.m3u8", 6);
+        cluster.standBy(current().id());
+        cluster.guard = edition -> {
+            if (edition == 0) {
+                throw new TermUnknown("the origins have restarted");
+            }
+        };
+
+        encoder.segment(6, HIGH, LOW);
+        for (long untilMs = nowMs + SEGMENT_MS; nowMs < untilMs; nowMs += STEP_MS) {
+            assertThatThrownBy(() -> channel.poll(nowMs)).isInstanceOf(TermUnknown.class);
+        }
+        encode(7, HIGH, LOW);
+        encode(8, HIGH, LOW);
+
+        assertThat(current().id()).isPositive();
+        assertThat(index(current()).files().values().stream()
+                        .flatMap(List::stream)
+                        .filter(piece -> piece.inline() == null))
+                .isNotEmpty()
+                .allMatch(
+                        piece -> cluster.stored.containsKey(piece.key(current().id())));
+    }
+
+    @Test
     void aLongPastIsWorthAWaitForOriginsThatAreStillStarting() throws Exception {
         encoder.window = 100;
         LiveChannel channel = onAir(encoder, "top.m3u8", 40);

@@ -65,6 +65,10 @@ public final class LiveStream {
     private Map<String, String> published = Map.of();
     private Map<String, List<Piece>> retained = Map.of();
     private @Nullable TitleIndex lastIndex;
+
+    /** The last that players may have seen. Unlike a later one, it names only segments that origins have confirmed. */
+    private @Nullable TitleIndex offeredIndex;
+
     private boolean isListed;
     private int term;
     private int offeredIndexes;
@@ -211,6 +215,7 @@ public final class LiveStream {
             throws IOException {
         TitleIndex index = from.index();
         lastIndex = index;
+        offeredIndex = index;
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {
@@ -281,7 +286,7 @@ public final class LiveStream {
 
     /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
-        TitleIndex own = Objects.requireNonNull(lastIndex);
+        TitleIndex own = Objects.requireNonNull(offeredIndex);
         Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;
@@ -437,7 +442,10 @@ public final class LiveStream {
         }
         while (!unsent.isEmpty()) {
             Part first = unsent.getFirst().getFirst();
-            offeredIndexes = first.track() == TrackLayout.INDEX_TRACK ? first.sequence() + 1 : offeredIndexes;
+            if (first.track() == TrackLayout.INDEX_TRACK) {
+                offeredIndexes = first.sequence() + 1;
+                offeredIndex = lastIndex;
+            }
             put(destination, EditionUpload.read(id, unsent.getFirst()));
             unsent.removeFirst();
             sentAtMs = nowMs;
