@@ -1,0 +1,25 @@
+# Origins that took no requests kept their shares of the cap
+
+**Found by** a model tester of the cap.
+
+**How it showed.** Two origins were added to one, while viewers needed 60% of the cap. While they copied the catalogue, nine requests in ten were refused with two thirds of the cap idle.
+
+**Cause.** Control gave a share to every origin that it heard, and never learnt that one stood back.
+
+**Fix.** An origin that has stood back for 4 s, being far behind or stuck, says so in its renewals. Control treats it as absent until it asks for its share again.
+
+With two origins that alone would have been worse than the bug: they need no leases, so if the first died holding all of the cap, the second could never have had any.
+So one of two needs no lease on its half, but holds the rest under one, from control, the other origin or most witnesses. Both now pledge, as three do.
+
+**Not chosen.** Having such an origin take what the others turn away, and read it through: that fills the link which it is copying over, and a stuck disk cannot do it.
+
+**Costs.**
+
+- If the first of two dies while the second stands back, the second sends nothing for about 12 s. It used to serve what it had at once.
+- An origin that catches up while control is down gets no share until control returns, if it is one of two. The other goes on with all of it.
+- A restored control that resumes without most witnesses now holds the cap back for any two silent origins. It used to take more than half of three or more.
+
+**Also fixed.** `apply --stopped` was ignored if the retired origin held nothing, though the word lets other shares move. That is from reading.
+
+**Tests.** In `LeasedCapTest`: `addedOriginsLeaveTheCapToTheFirstUntilTheyTakeRequests`, `oneOfTwoThatStoodBackGetsItsHalfThoughTheOtherIsCutOffWithIt`, and the seeded
+`soItDoesWhileOriginsStandBackAndServersLag`, which was run once on 5,000 seeds. The tester's script holds.
