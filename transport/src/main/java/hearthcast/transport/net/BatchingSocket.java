@@ -69,11 +69,6 @@ final class BatchingSocket implements DatagramSocket {
     @Override
     public void dedicate(int everyUs) {
         readEveryUs = everyUs;
-        try {
-            udp.forbidFragments();
-        } catch (IOException e) {
-            loop.fail(e);
-        }
     }
 
     @Override

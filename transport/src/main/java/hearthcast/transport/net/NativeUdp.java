@@ -13,9 +13,10 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
     static final int IPPROTO_IP = 0;
     static final int IP_TTL = 2;
     private static final int IP_MTU_DISCOVER = 10;
-    private static final int IP_PMTUDISC_DO = 2;
+    private static final int PMTUDISC_DO = 2;
     static final int IPPROTO_IPV6 = 41;
     private static final int IPV6_UNICAST_HOPS = 16;
+    private static final int IPV6_MTU_DISCOVER = 23;
     private static final int IPV6_V6ONLY = 26;
     static final int IPPROTO_UDP = 17;
     static final int UDP_SEGMENT = 103;
@@ -33,6 +34,13 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
             socket.setReceiveBufferSize(DatagramSocket.BUFFER_BYTES);
             socket.setSendBufferSize(DatagramSocket.BUFFER_BYTES);
             socket.setReusePort(shared);
+            // A wide datagram that arrived in fragments would make its route look wide. And one that is never split
+            // needs no
+            // fragment id, which all threads draw from one table.
+            socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, PMTUDISC_DO);
+            if (ipv6) {
+                socket.setIntOpt(IPPROTO_IPV6, IPV6_MTU_DISCOVER, PMTUDISC_DO);
+            }
             if (ipv6 && Addresses.isAny(wanted)) {
                 socket.setIntOpt(IPPROTO_IPV6, IPV6_V6ONLY, 0);
                 socket.bind(new InetSocketAddress(Inet6Address.ofLiteral("::"), Address.port(wanted)));
@@ -44,11 +52,6 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
             throw e;
         }
         return new NativeUdp(socket, ipv6, Addresses.of(socket.localAddress()));
-    }
-
-    /** A datagram that may never be split needs no fragment id, which all threads draw from one table. */
-    void forbidFragments() throws IOException {
-        socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
     }
 
     /** Whether the kernel cuts a train of datagrams up. Before Linux 4.18 it would send the train as one. */

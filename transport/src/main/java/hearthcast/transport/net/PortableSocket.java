@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.UnsupportedAddressTypeException;
+import jdk.net.ExtendedSocketOptions;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -43,6 +44,9 @@ final class PortableSocket implements DatagramSocket {
             channel.configureBlocking(false);
             channel.setOption(StandardSocketOptions.SO_RCVBUF, PORTABLE_BUFFER_BYTES);
             channel.setOption(StandardSocketOptions.SO_SNDBUF, PORTABLE_BUFFER_BYTES);
+            if (channel.supportedOptions().contains(ExtendedSocketOptions.IP_DONTFRAGMENT)) {
+                channel.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
+            }
             if (shared) {
                 channel.setOption(StandardSocketOptions.SO_REUSEPORT, true);
             }

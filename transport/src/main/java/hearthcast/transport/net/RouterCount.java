@@ -1,5 +1,6 @@
 package hearthcast.transport.net;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,7 +92,7 @@ final class RouterCount implements AutoCloseable {
             probe.socket.setIntOpt(NativeUdp.IPPROTO_IP, IP_RECVERR, 1);
             probe.socket.setIntOpt(NativeUdp.IPPROTO_IP, NativeUdp.IP_TTL, hops);
             probe.socket.sendTo(NOTHING, 0, 1, Addresses.toSocket(to).getAddress(), UNUSED_PORT);
-        } catch (IOException noRoute) {
+        } catch (IOException | ChannelException noRouteOrOption) {
             // Its fate stays unknown.
         }
         return probe;
