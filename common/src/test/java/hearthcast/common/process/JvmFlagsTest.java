@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,17 @@ class JvmFlagsTest {
         assertThat(launched)
                 .filteredOn(flag -> flag.startsWith("-X"))
                 .isEqualTo(own.stream().filter(flag -> flag.startsWith("-X")).toList());
+    }
+
+    @Test
+    void aBoxsStackIsOneThatTheJvmTakesWithLargePages() {
+        List<String> flags = new JvmFlags(Path.of(System.getProperty("java.home"), "bin/java")).of("box", List.of());
+
+        assertThat(flags)
+                .filteredOn(flag -> flag.matches("-Xss\\d+k"))
+                .extracting(flag -> Integer.parseInt(flag.replaceAll("\\D", "")))
+                .singleElement()
+                .matches(kib -> kib >= 448);
     }
 
     @ParameterizedTest

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
@@ -25,6 +26,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +157,6 @@ final class WebClient {
     private HttpResponse<InputStream> send(URI url, @Nullable String range) throws IOException {
         try {
             HttpRequest.Builder request = HttpRequest.newBuilder(url)
-                    .timeout(patience.stall())
                     .header("User-Agent", "Hearthcast")
                     .header("Accept", "*/*");
             StringBuilder given = new StringBuilder();
@@ -170,12 +174,31 @@ final class WebClient {
             if (range != null) {
                 request.setHeader("Range", range);
             }
-            return client().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            return head(client().sendAsync(request.build(), HttpResponse.BodyHandlers.ofInputStream()));
         } catch (IllegalArgumentException _) {
             throw new Refused("its port, a cookie or its answer's length is malformed", 0);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted");
+        }
+    }
+
+    /** From JDK 26 on, a request's own timeout would cover the body too. */
+    private HttpResponse<InputStream> head(Future<HttpResponse<InputStream>> response)
+            throws IOException, InterruptedException {
+        try {
+            return response.get(patience.stall().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            response.cancel(true);
+            throw new HttpTimeoutException("request timed out");
+        } catch (InterruptedException e) {
+            response.cancel(true);
+            throw e;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IllegalArgumentException malformed) {
+                throw malformed;
+            }
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
         }
     }
 
