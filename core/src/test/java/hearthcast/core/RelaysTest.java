@@ -393,6 +393,28 @@ class RelaysTest {
     }
 
     @Test
+    void relaysCarryARungThatComesJustAfterTheNextNumbersLowest() {
+        join(8);
+        origin.onPublished(SegmentKey.onTrack(LIVE + edge, 1));
+        for (int nth = 0; nth < 16; nth++) {
+            if (nth == 6) {
+                stage.transport.transfers.clear();
+            }
+            long segment = LIVE + edge++;
+            origin.onPublished(SegmentKey.onTrack(segment + 1, 1));
+            stage.runMs(10);
+            origin.onPublished(segment);
+            stage.runMs(100);
+            viewers.forEach(viewer -> endings.add(Ending.request(viewer, segment)));
+            stage.runMs(3_890);
+        }
+
+        assertThat(endings).allMatch(ending -> ending.played >= 0 && SegmentKey.track(ending.played) == 0);
+        assertThat(bytes(each -> isViewers(each) && each.ticket.isCentral()))
+                .isLessThan(bytes(RelaysTest::isViewers) / 10);
+    }
+
+    @Test
     void rootsThatHaveLostTheirWayToTheOriginAreReplaced() {
         join(12);
         publish(5, 4_000);

@@ -109,7 +109,7 @@ final class Copies {
     void onPublished(long segment) {
         Reel reel = Reel.of(link.directory().catalog(), segment);
         if (reel != null && find(reel) instanceof Relay relay) {
-            relay.onAnnounced(reel.rung(segment), SegmentKey.sequence(segment), link.nowUs());
+            relay.onAnnounced(SegmentKey.sequence(segment), link.nowUs());
         }
     }
 

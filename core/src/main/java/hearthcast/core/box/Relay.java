@@ -112,14 +112,11 @@ final class Relay extends Copy {
         onWanted(1 << rung, SegmentKey.sequence(order.segment()), watchedUs);
     }
 
-    /** A rung may be published seconds after another, by when its download rests. */
-    void onAnnounced(int rung, int sequence, long nowUs) {
+    /** A rung may be published seconds after another, by when its download rests. One word stands for all that come together. */
+    void onAnnounced(int sequence, long nowUs) {
         onPublished(sequence, nowUs);
-        Copying download = coming(rung, sequence);
-        if (download != null) {
-            download.forgetMisses();
-            copier.home.soon();
-        }
+        coming.stream().filter(download -> download.sequence <= sequence).forEach(Copying::forgetMisses);
+        copier.home.soon();
     }
 
     private void onPublished(int sequence, long nowUs) {
