@@ -12,6 +12,12 @@ index (`Recording`). While they only repeat it, nothing is listed, and after `--
 Any other segment, or an encoder that returns, starts a new programme as before. The spool does not decide this, since the next
 event may find one left over. Such a rerun reads the encoder's files once, and uploads none.
 
-**Left.** An encoder that lists a segment which the recording never had, such as a gap that was filled later, still replaces it.
+**Three more triggers** were fixed later.
+
+| Trigger | Fix |
+|---|---|
+| The encoder lists a segment that the recording never had, such as one that was a gap | It is also the same event if the encoder has the top rung's last segment. So a finished encoder is now read to its end before anything is decided. |
+| No origin in reach has the end | While a keeper is silent, a finished encoder neither leaps nor begins a programme. `publish` exits with 1, and says why. |
+| The publisher died over ten minutes ago, and the encoder has finished since | If it is the same event, the programme is carried on to its end. |
 
 **Test.** `RerunTest`.

@@ -1,10 +1,13 @@
 package hearthcast.box.gateway;
 
+import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ final class Contents {
     private final byte @Nullable [] fields;
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> unread = new ConcurrentHashMap<>();
 
     /** From {@link TitleIndex#toFields}. */
     Contents(byte[] fields) throws IOException {
@@ -46,6 +50,29 @@ final class Contents {
                         .filter(key -> SegmentKey.rendition(key) == rendition)
                         .max()
                         .orElse(segment));
+    }
+
+    /** Whether a playlist lists this file, or a range of it, which its publisher may have yet to read. */
+    boolean promises(String file) {
+        return !index.hasEnded()
+                && index.promising().stream()
+                        .anyMatch(path ->
+                                unread.computeIfAbsent(path, this::unreadIn).contains(file));
+    }
+
+    private Set<String> unreadIn(String path) {
+        Set<String> files = new HashSet<>();
+        boolean isGap = false;
+        boolean isRange = false;
+        for (PlaylistLine line : PlaylistLine.split(index.playlists().getOrDefault(path, ""))) {
+            String file = line.isUri() && !isGap ? Rungs.resolve(path, line.text()) : "";
+            if (!file.isEmpty() && (isRange || !index.files().containsKey(file))) {
+                files.add(file);
+            }
+            isGap = !line.isUri() && (isGap || line.tag().equals("EXT-X-GAP"));
+            isRange = !line.isUri() && (isRange || line.tag().equals("EXT-X-BYTERANGE"));
+        }
+        return files;
     }
 
     /** Whether players are meant to start at this media playlist, and not to reach it through a top playlist. */

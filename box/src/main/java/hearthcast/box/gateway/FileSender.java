@@ -90,6 +90,10 @@ final class FileSender {
         return pieces.isEmpty() ? 0 : pieces.getLast().end();
     }
 
+    static boolean hasAll(List<Piece> pieces, ByteRange wanted) {
+        return pieces.stream().mapToLong(piece -> overlap(piece, wanted)).sum() == wanted.length();
+    }
+
     void send() throws IOException, InterruptedException, Unavailable {
         String tag = entityTag();
         String expected = request.header("If-Match");
@@ -110,7 +114,7 @@ final class FileSender {
         List<Piece> needed = covering(wanted);
         if (range != null && range.length() == 0) {
             reply.unsatisfiable(size);
-        } else if (needed.stream().mapToLong(piece -> overlap(piece, wanted)).sum() != wanted.length()) {
+        } else if (!hasAll(needed, wanted)) {
             counters.accept(GatewayCounter.NOT_FOUND, 1);
             reply.text(HttpResponseStatus.NOT_FOUND, "part of this range has left the live window");
         } else {

@@ -102,6 +102,12 @@ final class OpenTitle {
         return known == null ? 0 : known.heapBytes();
     }
 
+    /** However old it is. */
+    @Nullable
+    Contents lastIndex() {
+        return index;
+    }
+
     /** The index that is at hand, unless it may be badly out of date. */
     @Nullable
     Contents knownIndex() {

@@ -11,12 +11,15 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenTitles {
     private static final int MAX_OPEN = 8;
     private static final int LOOK_UPS = 2;
+    private static final Duration PROMISE_PAUSE = Duration.ofMillis(500);
     private static final int REVOKED_RETRY_MS = 60_000;
 
     /** No title has it, so looking it up waits for a server's word. */
@@ -91,6 +95,17 @@ final class OpenTitles {
                     || holds(contents.index().files().get(target.file()), request);
             contents = isFound && !isReplaced ? contents : opened.certainIndex(request.patience());
             trim();
+        }
+        while (isPromised(contents, request)) {
+            Title newest = fetcher.findTitle(title.name());
+            if (newest != null && newest.id() > title.id()) {
+                return isReplaced(title) ? new Found.Nothing("this programme was replaced") : find(newest, request);
+            }
+            if (request.patience().remaining().compareTo(PROMISE_PAUSE.multipliedBy(2)) < 0) {
+                throw new Unavailable("the publisher has yet to read this older segment", 0);
+            }
+            Thread.sleep(PROMISE_PAUSE);
+            contents = opened.currentIndex(request.patience(), false);
         }
         Document document = contents.document(target.path());
         List<Piece> pieces = contents.index().files().get(target.file());
@@ -198,9 +213,24 @@ final class OpenTitles {
         return pieces == null ? -1 : FileSender.size(pieces);
     }
 
-    /** Whether a live name is known to have had more than one content. Elsewhere it leads to the latest. */
+    /**
+     * Whether a live name may have another content elsewhere, where it leads to the latest. A version alone does not say so: publishers
+     * also give one to a name that they cannot tell from those that they have forgotten.
+     */
     boolean isReused(Title title, Target target) {
-        return !target.version().isEmpty() || knownFile(title, TrackLayout.versioned(target.path(), "1")) != null;
+        Contents last = lastIndex(title);
+        Set<String> files = last == null ? Set.of() : last.index().files().keySet();
+        if (!target.version().isEmpty() && !files.contains(target.file())) {
+            return true;
+        }
+        int version = target.version().isEmpty() ? 0 : Integer.parseInt(target.version());
+        return files.contains(TrackLayout.versioned(target.path(), version - 1))
+                || files.contains(TrackLayout.versioned(target.path(), version + 1));
+    }
+
+    private synchronized @Nullable Contents lastIndex(Title title) {
+        OpenTitle opened = open.get(title.id());
+        return opened == null || !opened.title().isSameEdition(title) ? null : opened.lastIndex();
     }
 
     private synchronized @Nullable List<Piece> knownFile(Title title, String file) {
@@ -306,6 +336,21 @@ final class OpenTitles {
                 .map(piece -> contents.newest(piece.key(title.id()), title.id()))
                 .distinct()
                 .forEach(fetcher::onPublished);
+    }
+
+    /** Whether it is part of a long window that the publisher has yet to read. */
+    private static boolean isPromised(Contents contents, Request request) {
+        if (!contents.promises(request.target().file())) {
+            return false;
+        }
+        List<Piece> pieces = contents.index().files().get(request.target().file());
+        if (pieces == null) {
+            return true;
+        }
+        long size = FileSender.size(pieces);
+        return !FileSender.hasAll(
+                pieces,
+                Objects.requireNonNullElse(ByteRange.parse(request.header("Range"), size), new ByteRange(0, size)));
     }
 
     /** Whether a known file, which may be growing, already has the first byte that is asked for. */

@@ -233,6 +233,7 @@ class ChannelPlayerTest extends ChannelStage {
         cluster.control = () -> {
             throw new IOException("control is out of this publisher's reach");
         };
+        cluster.isOutOfSight = null; // All its origins answer, and have yet to hear of the next edition.
         old.end(HIGH, LOW);
         assertThat(pollAlone(replaced)).isEqualTo(State.ENDED);
         if (boxRestarts) {

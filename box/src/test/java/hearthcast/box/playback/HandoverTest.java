@@ -399,6 +399,50 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    void aLongPastIsKeptWhileItMayYetComeBack() throws Exception {
+        encoder.window = 100;
+        LiveChannel channel = onAir(encoder, "top.m3u8", 40);
+        cluster.isOutOfSight = key -> SegmentKey.title(key) == 0;
+        cluster.guard = edition -> {
+            if (edition == 0) {
+                throw new TermUnknown("the only origin in reach has a new disk");
+            }
+        };
+
+        encoder.segment(40, HIGH, LOW);
+        for (long untilMs = nowMs + SEGMENT_MS; nowMs < untilMs; nowMs += STEP_MS) {
+            assertThatThrownBy(() -> channel.poll(nowMs)).isInstanceOf(TermUnknown.class);
+        }
+        encode(41, HIGH, LOW);
+
+        assertThat(window(current(), HIGH)).hasSize(42).containsEntry(0L, seen("a", 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPublisherThatIsCutOffEndsNothingUntilControlOrEveryKeeperAnswers(boolean controlReturns) throws Exception {
+        LiveChannel channel = onAir(encoder, "top.m3u8", 3);
+        cluster.isOutOfSight = _ -> false;
+        cluster.control = () -> {
+            throw new IOException("the site is cut off");
+        };
+
+        encoder.end(HIGH, LOW);
+        pass(60_000);
+        assertThat(index(current()).hasEnded()).isFalse();
+
+        if (controlReturns) {
+            cluster.control = () -> {};
+        } else {
+            cluster.isOutOfSight = null;
+        }
+        while (states.get(channel) != State.ENDED) {
+            pass(STEP_MS);
+        }
+        assertThat(index(current()).hasEnded()).isTrue();
+    }
+
+    @Test
     void aLongPastIsWorthAWaitForOriginsThatAreStillStarting() throws Exception {
         encoder.window = 100;
         LiveChannel channel = onAir(encoder, "top.m3u8", 40);

@@ -264,7 +264,10 @@ class LiveCdnTest extends CdnStage {
                 : segment(ask);
         start("/v.m3u8");
         assertEachOnceToTheEdge(0, 481);
-        assertThat(playlist("v.m3u8")).contains("MEDIA-SEQUENCE:0\n", "#EXT-X-GAP\ns-480.ts\n#EXTINF:2,\ns-481.ts");
+        assertThat(playlist("v.m3u8"))
+                .contains("MEDIA-SEQUENCE:0\n", "s-480.ts\n#EXTINF:2,\ns-481.ts")
+                .doesNotContain("#EXT-X-GAP");
+        assertThat(index().files()).doesNotContainKey("s-480.ts");
         run(20);
 
         assertEachOnceToTheEdge(0, 0);
@@ -277,6 +280,28 @@ class LiveCdnTest extends CdnStage {
             assertThat(cluster.stored.get(piece.key(0))).asString().endsWith("video " + number);
         }
         assertThat(cdn.count("k-2.key")).isOne();
+    }
+
+    @Test
+    void rungsWhoseNamesAndMeasurementsChangeWithEachSessionStayTheSame() throws Exception {
+        cdn.script = ask -> ask.name().equals("top.m3u8")
+                ? ok("""
+                        #EXTM3U
+                        #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="g@",NAME="en",URI="a@.m3u8"
+                        #EXT-X-STREAM-INF:BANDWIDTH=900@,AVERAGE-BANDWIDTH=800@,FRAME-RATE=25.@,AUDIO="g@"
+                        v@.m3u8
+                        #EXT-X-STREAM-INF:BANDWIDTH=300@,AUDIO="g@"
+                        w@.m3u8
+                        """.replace("@", Long.toString(nowMs / 1000)))
+                : ask.name().endsWith(".m3u8")
+                        ? ok(window(0, WINDOW, "", n -> ask.name().charAt(0) + "-" + n + ".ts"))
+                        : segment(ask);
+        start("/top.m3u8");
+        run(60);
+
+        assertThat(index().playlists()).containsOnlyKeys("top.m3u8", "a1000.m3u8", "v1000.m3u8", "w1000.m3u8");
+        assertThat(playlist("w1000.m3u8")).contains("w-530.ts");
+        assertThat(cdn.count("v-530.ts")).isOne();
     }
 
     @Test

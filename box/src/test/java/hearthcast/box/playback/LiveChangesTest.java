@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.hls.FallbackUrl;
 import hearthcast.server.publish.LiveChannel;
 import hearthcast.server.publish.LiveChannel.State;
 import java.io.RandomAccessFile;
@@ -108,6 +109,31 @@ class LiveChangesTest extends ChannelStage {
 
         assertThat(states).containsEntry(channel, State.PUBLISHING);
         assertThat(cluster.text("tv/900-3.m4s")).isEqualTo("a 900 3");
+    }
+
+    @Test
+    void aNameWithAVersionGoesToTheFallbackUnlessItIsKnownToHaveAnotherContent() throws Exception {
+        start(encoder, "900.m3u8", false);
+        cluster.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/tv/"));
+        for (int segment = 0; segment < 160; segment++) {
+            encoder.restart(segment < 80 ? "a" : "b", 0);
+            encode(segment % 80, HIGH);
+        }
+        encoder.restart("c", 0);
+        encoder.window = 1;
+        encode(70, HIGH);
+        String again = cluster.text("tv/900.m3u8").replaceAll("(?s).*\n(900-79.m4s\\S+).*", "$1");
+
+        cluster.isCutOff = true;
+
+        assertThat(again).startsWith("900-79.m4s?hearthcast-version=");
+        assertThat(cluster.get("tv/" + again).headers().firstValue("Location"))
+                .contains("https://cdn.example/tv/900-79.m4s");
+        assertThat(index().files().keySet())
+                .filteredOn(name -> name.startsWith("900-70.m4s"))
+                .extracting(name -> cluster.get("tv/" + name.replace("//", "?hearthcast-version="))
+                        .statusCode())
+                .containsExactly(503, 503);
     }
 
     @Test

@@ -215,6 +215,16 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
+    public boolean isCurrentAtAllKeepers(int title) {
+        return isOutOfSight == null;
+    }
+
+    @Override
+    public boolean isLost(int title) throws IOException {
+        return isOutOfSight == null && newest(title).isEmpty();
+    }
+
+    @Override
     public boolean closeToClaims(int title, int term) {
         boolean isLatest = terms.getOrDefault(title, 0) == term;
         if (isLatest) {

@@ -1,13 +1,21 @@
 package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveChannel;
 import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.server.publish.LiveEnv;
+import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +77,58 @@ class RerunTest extends ChannelStage {
         pass(UNTIL_ENDED_MS);
 
         assertThat(cluster.current("tv").id() != recording.id()).isEqualTo(isReplaced);
+    }
+
+    @Test
+    void aSegmentThatWasAGapDoesNotMakeItAnotherEvent() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", false);
+        for (int segment = 1; segment < 8; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            Files.deleteIfExists(encoder.folder.resolve("900-5.m4s"));
+            pass(ScriptedEncoder.SEGMENT_MS);
+        }
+        encoder.end(HIGH, LOW);
+        pass(UNTIL_ENDED_MS);
+        encoder.write("900-5.m4s", "late");
+
+        LiveChannel again = start(encoder, "top.m3u8", false);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(states.get(again)).isEqualTo(State.ENDED);
+        assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
+    }
+
+    /** The origins in reach have only so many of its first indexes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRecordingWhoseEndIsOutOfReachIsNotReplaced(int indexes) throws Exception {
+        Title recording = record("top.m3u8", 8);
+        cluster.isOutOfSight = key -> SegmentKey.title(key) == recording.id() && SegmentKey.sequence(key) >= indexes;
+
+        start(encoder, "top.m3u8", false);
+
+        assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("Start the origins");
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+    }
+
+    @Test
+    void anEventWhosePublisherDiedLongAgoIsFinishedAndNotReplaced() throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 8; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        running.clear();
+        encode(8, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+
+        LiveEnv later = new LiveEnv(InstantSource.offset(InstantSource.system(), Duration.ofHours(1)), Runnable::run);
+        Input input = new Input(encoder.manifests("top.m3u8"), SourceAccess.NONE);
+        running.add(new LiveChannel(cluster, "tv", input, 3000, false, later, notices::add));
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(cluster.text("tv/900.m3u8")).contains("900-8.m4s", "ENDLIST");
+        assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
     }
 
     private Title record(String manifest, int segments) throws IOException {

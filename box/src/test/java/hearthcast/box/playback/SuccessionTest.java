@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Players get what the encoder made, once and in step, however its playlists reach whichever publisher. */
@@ -41,9 +42,14 @@ class SuccessionTest extends ChannelStage {
 
     SuccessionTest() throws IOException {}
 
+    /** {@code -DfirstSeed=7 -DlastSeed=1006} runs others. */
+    static IntStream seeds() {
+        return IntStream.rangeClosed(Integer.getInteger("firstSeed", 1), Integer.getInteger("lastSeed", 6));
+    }
+
     /** Each act of 20 segments has pictures, then a slate, gaps or a restart. The publisher is replaced in all but the restarts. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @MethodSource("seeds")
     void throughLagLoopsGapsRestartsAndTakeoversPlayersGetEachSegmentOnce(int seed) throws Exception {
         Random random = new Random(seed);
         String[] made = new String[180];
@@ -74,9 +80,6 @@ class SuccessionTest extends ChannelStage {
 
         replacePublisher(input, false);
         for (int n = 0; n < made.length; n++) {
-            for (int down = 0; n > 0 && runStart[n] == n && down < 3; down++) {
-                play(played);
-            }
             newest = n;
             if (replaces[n]) {
                 replacePublisher(input, random.nextBoolean());

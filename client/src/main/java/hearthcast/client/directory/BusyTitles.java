@@ -10,6 +10,9 @@ public final class BusyTitles {
     /** Answers with {@link #recent}. */
     public static final String PATH = "/titles/busy";
 
+    /** An origin answers with the ids of the current live editions whose end it has. */
+    public static final String ENDED_PATH = "/titles/ended";
+
     /** Control asks several times within this. */
     public static final Duration REMEMBERED = Duration.ofMinutes(2);
 

@@ -30,7 +30,7 @@ import java.util.zip.InflaterInputStream;
  * @param writtenMs by a live publisher's calendar, or 0
  * @param orders by track, how each rendition on demand is played. Empty in the formats before the third.
  * @param hasDeltas whether it and the later ones of its edition can be had by {@link IndexDeltas}
- * @param notes by subject, what a live publisher leaves for one that carries its programme on. Homes have no use for them.
+ * @param notes by subject, what a live publisher leaves for one that carries its programme on. Homes read only {@link #promising}.
  */
 public record TitleIndex(
         String entry,
@@ -42,6 +42,9 @@ public record TitleIndex(
         Map<Integer, List<StatedStretch>> orders,
         boolean hasDeltas,
         Map<String, String> notes) {
+    /** Before a playlist's path, the subject of the note that it is {@link #promising}. */
+    public static final String PROMISE_NOTE = "promises ";
+
     private static final int FIRST_FORMAT = 1;
 
     /**
@@ -99,6 +102,13 @@ public record TitleIndex(
         inherited.replaceAll((_, pieces) ->
                 pieces.stream().map(piece -> piece.inheritedFrom(id)).toList());
         return new TitleIndex(entry, playlists, inherited, rungs, hasEnded, writtenMs, orders, hasDeltas, notes);
+    }
+
+    /** The paths of the live playlists that list older segments which their publisher has yet to read. */
+    public List<String> promising() {
+        return playlists.keySet().stream()
+                .filter(path -> notes.containsKey(PROMISE_NOTE + path))
+                .toList();
     }
 
     /** Whether a gateway serves the same published files from both. For titles on demand. */

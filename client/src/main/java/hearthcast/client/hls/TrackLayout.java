@@ -45,4 +45,9 @@ public final class TrackLayout {
     public static String versioned(String path, String version) {
         return path + "//" + version;
     }
+
+    /** The same for any content, of which the first is 0. */
+    public static String versioned(String path, int version) {
+        return version == 0 ? path : versioned(path, Integer.toString(version));
+    }
 }

@@ -84,6 +84,7 @@ final class CatalogRules {
                         .withNonce(begin.nonce()));
             case Command.Publish(Title title, var _) -> publish(title, nowMs);
             case Command.StandBy(int edition) -> countStandby(edition, nowMs);
+            case Command.End(int edition) -> end(edition);
             case Command.Discard(List<Integer> ids) ->
                 eraseUnlisted(ids, id -> !page(id).withdrawn().containsKey(id));
             case Command.Expire(List<Integer> ids) -> eraseUnlisted(ids, this::isReplaced);
@@ -233,6 +234,13 @@ final class CatalogRules {
                 "title id " + title.id() + " is taken");
         Title sameName = named.get(title.name());
         require(sameName == null || sameName.id() <= title.id(), "'" + title.name() + "' has a newer edition");
+    }
+
+    private void end(int edition) {
+        Title title = page(edition).titles().get(edition);
+        if (title != null) {
+            put(withAudience(title, title.popularity(), 0));
+        }
     }
 
     private void countStandby(int edition, long nowMs) {

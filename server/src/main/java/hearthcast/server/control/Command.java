@@ -124,6 +124,9 @@ sealed interface Command {
     /** Counts a publisher that may take this live edition over from now on, with no further word to control. */
     record StandBy(int edition) implements OfCatalog {}
 
+    /** This live edition's programme is over, so no audience is expected for it any more. */
+    record End(int edition) implements OfCatalog {}
+
     /** Purges those of these uploads that have never been listed. */
     record Discard(List<Integer> ids) implements OfCatalog {
         public Discard {

@@ -215,7 +215,11 @@ public final class ControlServer implements AutoCloseable {
             command = new Command.ApplyMoving(spec);
         }
         if (command instanceof Command.Publish(Title title, var after)) {
-            command = new Command.Publish(Programmes.supplied(title, view().pages()), after);
+            Title next = Programmes.supplied(title, view().pages());
+            for (int edition : Programmes.announcedBefore(next, view().pages())) {
+                log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
+            }
+            command = new Command.Publish(next, after);
         }
         return AdminReply.json(log.commit(request.number("request"), command));
     }

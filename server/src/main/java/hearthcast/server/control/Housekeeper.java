@@ -7,20 +7,26 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
+import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. */
+/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. It also notes the end of announced events. */
 final class Housekeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
+    /** Ends are asked for so many times as often, since relays stand by until then. */
+    private static final int TURNS = 4;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MOST_PER_COMMAND = 10_000;
 
@@ -44,12 +50,15 @@ final class Housekeeper implements AutoCloseable {
 
     private void keepHouse() {
         Leftovers leftovers = new Leftovers();
-        while (true) {
+        for (long turn = 1; ; turn++) {
             try {
-                Thread.sleep(LOOK_EVERY);
+                Thread.sleep(LOOK_EVERY.dividedBy(TURNS));
                 Listing now = listing.get();
                 if (now != null && log.replica().isLeader()) {
-                    look(now, leftovers);
+                    noteEnds(now);
+                    if (turn % TURNS == 0) {
+                        look(now, leftovers);
+                    }
                 } else {
                     leftovers = new Leftovers();
                 }
@@ -58,6 +67,30 @@ final class Housekeeper implements AutoCloseable {
             } catch (InterruptedException closing) {
                 return;
             }
+        }
+    }
+
+    /** Only the origins know, since a channel can end while control is away. */
+    private void noteEnds(Listing now) throws IOException, InterruptedException {
+        List<Integer> announced = now.titles().stream()
+                .filter(title -> title.live() && title.announcedViewers() > 0)
+                .map(Title::id)
+                .toList();
+        Set<Integer> ended = announced.isEmpty()
+                ? Set.of()
+                : ServerSurvey.of(
+                                client,
+                                now.settings().spec().origins(),
+                                TIMEOUT,
+                                BusyTitles.ENDED_PATH,
+                                Integer[].class)
+                        .answers()
+                        .values()
+                        .stream()
+                        .flatMap(Arrays::stream)
+                        .collect(Collectors.toSet());
+        for (int edition : announced.stream().filter(ended::contains).toList()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
         }
     }
 

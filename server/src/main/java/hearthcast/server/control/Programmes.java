@@ -3,11 +3,26 @@ package hearthcast.server.control;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Publication;
 import hearthcast.core.catalog.Title;
+import java.util.List;
 import java.util.Map;
 
 /** Names the programme of a live edition whose publisher does not, as up to 0.4.0. Players would otherwise follow it into the next. */
 final class Programmes {
     private Programmes() {}
+
+    /** The edition of another programme that this upload replaces, if it would otherwise inherit an announcement from that. */
+    static List<Integer> announcedBefore(Title next, Map<Integer, CatalogPage> pages) {
+        return pages.values().stream()
+                .filter(_ -> next.live())
+                .flatMap(page -> page.titles().values().stream())
+                .filter(old -> old.live()
+                        && old.announcedViewers() > 0
+                        && old.name().equals(next.name())
+                        && old.id() < next.id()
+                        && old.programme() != next.programme())
+                .map(Title::id)
+                .toList();
+    }
 
     /** An edition keeps its programme, a takeover carries the last one on, and any other upload begins a new one. */
     static Title supplied(Title title, Map<Integer, CatalogPage> pages) {

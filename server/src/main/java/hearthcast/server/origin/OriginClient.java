@@ -25,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -238,6 +239,26 @@ public final class OriginClient implements AutoCloseable {
         } catch (IOException | BadInput _) {
             return false;
         }
+    }
+
+    /** Whether every keeper of a live edition answers, and none has heard that another has replaced it. */
+    public boolean isCurrentAtAllKeepers(int title) throws IOException {
+        String path = OriginRoutes.REPLACED + "?title=" + title;
+        List<Server> keepers = keepers(title);
+        List<Boolean> answers = onKeepers(
+                title,
+                origin -> keepers.contains(origin)
+                        && !Json.MAPPER.readValue(call(origin, "GET", path, new byte[0]), Boolean.class));
+        return Collections.frequency(answers, true) == keepers.size();
+    }
+
+    /** Whether no index of a live edition can come back, from the spool or with a keeper that is away. */
+    public boolean isLost(int title) throws IOException {
+        int indexes = SegmentKey.rendition(SegmentKey.of(title, TrackLayout.INDEX_TRACK, 0));
+        // In this order, since the spool forgets what the origins have taken.
+        return spool.keys().stream().noneMatch(key -> SegmentKey.rendition(key) == indexes)
+                && isCurrentAtAllKeepers(title)
+                && !newest(title).containsKey(TrackLayout.INDEX_TRACK);
     }
 
     /** Whether all of a live edition's keepers in reach have restarted cleanly, and have had no index of it since. */

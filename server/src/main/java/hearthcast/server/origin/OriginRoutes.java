@@ -55,6 +55,7 @@ final class OriginRoutes {
     static final String TERM = "/origin/term";
     static final String STOCK = "/origin/stock";
     static final String INVENTORY = "/origin/inventory";
+    static final String REPLACED = "/origin/replaced";
     static final String COPIES = "/origin/copies";
     static final String LINKS = "/origin/links";
     static final String HEADERS = "/origin/headers";
@@ -154,6 +155,7 @@ final class OriginRoutes {
         admin.route("PUT", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::claim));
         admin.route("DELETE", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::closeToClaims));
         admin.route("GET", INVENTORY, Access.SERVER, small, reading(routes, OriginRoutes::inventory));
+        admin.route("GET", REPLACED, Access.SERVER, small, reading(routes, OriginRoutes::isReplaced));
         admin.route("GET", STOCK, Access.SERVER, small, reading(routes, OriginRoutes::stock));
         admin.route(
                 "PUT", COPIES, Access.SERVER, MAX_UPLOAD_BYTES, intake::copy, writing(routes, OriginRoutes::putCopies));
@@ -492,6 +494,11 @@ final class OriginRoutes {
         int title = Arguments.title(request);
         return AdminReply.json(
                 request.optional("track") == null ? store.stock(title) : store.stock(title, track(request)));
+    }
+
+    private AdminReply isReplaced(AdminRequest request) {
+        int title = Arguments.title(request);
+        return AdminReply.json(directory.listing().pageOf(title).replaced().containsKey(title));
     }
 
     private AdminReply inventory(AdminRequest request) throws IOException {

@@ -3,6 +3,7 @@ package hearthcast.server.origin;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
@@ -105,6 +106,7 @@ public final class StalledChannels {
     /** Its gauge also counts others' channels, on their keepers' word, so that an alert can ask all origins to agree. */
     void serve(AdminServer admin, OwnChannels own, OtherOrigins peers) {
         admin.route("GET", ROUTE, Access.ADMIN, _ -> AdminReply.json(frozen));
+        admin.route("GET", BusyTitles.ENDED_PATH, Access.SERVER, _ -> AdminReply.json(endedIds()));
         admin.metrics().gauge("origin_frozen_channels", "Live titles that get no new segments.", () -> {
             Map<Server, List<Integer>> ids = new HashMap<>();
             peers.standings().forEach((peer, standing) -> ids.put(peer, standing.frozen()));
@@ -113,6 +115,13 @@ public final class StalledChannels {
                             .filter(title -> !own.keeps(title))
                             .count();
         });
+    }
+
+    private List<Integer> endedIds() {
+        return outlines.values().stream()
+                .filter(Outline::ended)
+                .map(outline -> SegmentKey.title(outline.key))
+                .toList();
     }
 
     List<Integer> frozenIds() {

@@ -183,6 +183,16 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public boolean isCurrentAtAllKeepers(int title) throws IOException {
+        return origins.isCurrentAtAllKeepers(title);
+    }
+
+    @Override
+    public boolean isLost(int title) throws IOException {
+        return origins.isLost(title);
+    }
+
+    @Override
     public boolean closeToClaims(int title, int term) throws IOException {
         return origins.closeToClaims(title, term);
     }

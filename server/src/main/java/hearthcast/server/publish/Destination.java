@@ -72,6 +72,12 @@ public interface Destination {
     /** Whether a clean restart of the origins may be all that holds a live edition's publisher up. */
     boolean isRestarting(int title) throws IOException;
 
+    /** Whether every origin that keeps a live edition answers, and none has heard that another has replaced it. */
+    boolean isCurrentAtAllKeepers(int title) throws IOException;
+
+    /** Whether it is sure that no copy is left of any index of a live edition. */
+    boolean isLost(int title) throws IOException;
+
     /** Has control count this publisher among those that may claim a listed edition and write it. */
     void standBy(int title) throws IOException;
 

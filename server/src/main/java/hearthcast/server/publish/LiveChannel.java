@@ -272,7 +272,10 @@ public final class LiveChannel {
             if (nowMs - doubtedMs < CONFIRMATION_MS) {
                 throw e;
             }
-            boolean isLost = !destination.newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
+            // A short window will have slid out before it is back.
+            boolean isLost = stream.keepsPast(2 * RETURN_MS)
+                    ? destination.isLost(idOf(title))
+                    : !destination.newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
             // A leap also drops a lost window, but would stop ffmpeg's reader of an MPD.
             boolean mustLeap = rivals.ifUncontested(idOf(title)) == null || (isLost && !stream.hasMpd());
             if (mustLeap && e.mayPass() && nowMs - doubtedMs < RETURN_MS && stream.keepsPast(2 * RETURN_MS)) {
@@ -288,9 +291,26 @@ public final class LiveChannel {
 
     private boolean mayEnd(long nowMs) {
         if (endCheck == null) {
-            endCheck = new EndCheck(this::isStillCurrent, stream.source().segmentMs(), nowMs);
+            endCheck = new EndCheck(
+                    this::isStillCurrent,
+                    () -> destination.isCurrentAtAllKeepers(idOf(title)),
+                    stream.source().segmentMs(),
+                    nowMs);
         }
-        return endCheck.allows(nowMs);
+        boolean allows = endCheck.allows(nowMs);
+        tellOnce(
+                allows || !endCheck.isOverdue(nowMs)
+                        ? ""
+                        : "The end of " + name + " waits until control or all of its origins answer");
+        return allows;
+    }
+
+    /** Why it waits, or nothing. */
+    private void tellOnce(String reason) {
+        if (!reason.isEmpty() && !reason.equals(told)) {
+            notices.accept(reason);
+        }
+        told = reason;
     }
 
     /** The last check may be seconds old. The next poll acts on this one. */
@@ -406,11 +426,7 @@ public final class LiveChannel {
         lookout.look(nowMs);
         if (!lookout.listsSegments() || lookout.hasEnded()) {
             RuntimeException problem = lookout.listsSegments() ? null : lookout.problem();
-            String reason = problem == null ? "" : "Waiting: " + problem.getMessage();
-            if (!reason.isEmpty() && !reason.equals(told)) {
-                notices.accept(reason);
-            }
-            told = reason;
+            tellOnce(problem == null ? "" : "Waiting: " + problem.getMessage());
             bearWith(problem, lookout, nowMs);
             state = sawItRun && lookout.hasEnded() ? State.ENDED : state;
             readyMs = Long.MAX_VALUE;

@@ -1,5 +1,7 @@
 package hearthcast.server.publish;
 
+import static hearthcast.client.hls.TrackLayout.versioned;
+
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
@@ -12,9 +14,9 @@ import hearthcast.transport.media.Manifest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -157,14 +159,19 @@ final class LiveFiles {
     private final Map<Integer, byte[]> rests = new HashMap<>();
 
     private final int[] nextSequence = new int[TrackLayout.KEY_TRACK + 1];
-    private final Map<Integer, Integer> lowestSent = new HashMap<>();
-    private final BitSet owed = new BitSet();
+    private final Map<Integer, Integer> firstSent = new HashMap<>();
+    /** Of the segments before those, the keys that are used, as if of title 0. */
+    private final Set<Long> usedEarlier = new HashSet<>();
+
+    private final Map<LiveHistory, Integer> owed = new HashMap<>();
     private final List<Part> unsent = new ArrayList<>();
     private long snapshots;
+    private boolean knowsStock = true;
 
     /** Takes on the files of another publisher's index, which stay for {@code playlistMs} unless they are listed. */
     synchronized void adopt(TitleIndex index, long playlistMs) {
         Optional.ofNullable(index.notes().get(SPENT_NOTE)).ifPresent(spent::adopt);
+        knowsStock = index.promising().isEmpty();
         Map<List<Integer>, Placed> bySegment = new HashMap<>();
         index.files().forEach((name, pieces) -> {
             int version = versionOf(name);
@@ -226,13 +233,13 @@ final class LiveFiles {
     /** The place that these bytes have under this name's newest version, if they have one. */
     synchronized @Nullable Placed known(Reference reference, byte[] content) {
         Placed placed =
-                find(name(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), reference.offset());
+                find(versioned(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), reference.offset());
         return placed != null && placed.is(content) ? placed : null;
     }
 
     /** Throws if the file is a key to one line and media to another, since keys never go through peers. */
     synchronized void checkKind(Reference reference) {
-        Placed placed = find(name(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), 0);
+        Placed placed = find(versioned(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), 0);
         if (placed != null && (placed.first().track() == TrackLayout.KEY_TRACK) != (reference.kind() == Kind.KEY)) {
             throw PackageFiles.bad(
                     reference.where(),
@@ -292,29 +299,47 @@ final class LiveFiles {
         return register(reference, placed, content);
     }
 
-    /** Whether this publisher's segments on the track all come after this sequence. */
-    synchronized boolean isFree(int track, int sequence) {
-        return sequence < lowestSent.getOrDefault(track, 0);
+    /** Whether it knows which sequences before the newest another publisher has used. */
+    synchronized boolean knowsStock() {
+        return knowsStock;
     }
 
-    /** Says whether earlier segments are still to come on the track. Origins would refuse them once it was trimmed. */
-    synchronized void setOwed(int track, boolean isOwed) {
-        owed.set(track, isOwed);
+    /** That one may have stored earlier segments, or fillers for them, and not lived to list them. */
+    synchronized void onStock(Set<Long> keys) {
+        keys.forEach(key -> usedEarlier.add(SegmentKey.of(0, SegmentKey.track(key), SegmentKey.sequence(key))));
+        knowsStock = true;
+    }
+
+    /** Tells whether it was free. It has to come before one that this publisher has sent, or it might pass for the newest of a new edition. */
+    private boolean useEarlier(int track, int sequence) {
+        return sequence >= 0
+                && sequence < firstSent.getOrDefault(track, 0)
+                && usedEarlier.add(SegmentKey.of(0, track, sequence));
+    }
+
+    /** Says on which track, if any, this history's segments are still to come. Origins would refuse them once it was trimmed. */
+    synchronized void setOwed(LiveHistory history, int track) {
+        owed.compute(history, (_, _) -> track == Track.NONE ? null : track);
     }
 
     synchronized boolean isOwed(int track) {
-        return owed.get(track);
+        return owed.containsValue(track);
     }
 
-    /** Places a segment of one piece at a sequence that {@linkplain #isFree is free}. */
+    /** Places a segment of one piece behind the edge: at this sequence if that is free, and else where only a manifest leads to it. */
     synchronized Placed placeEarlier(Reference reference, byte[] content, int track, int sequence) {
+        if (!useEarlier(track, sequence)) {
+            return Objects.requireNonNullElseGet(known(reference, content), () -> placeAside(reference, content));
+        }
         Placed placed = new Placed();
         placed.pieces.add(send(track, sequence, 0, content));
         return register(reference, placed, content);
     }
 
     synchronized void fillEarlier(int track, int sequence) {
-        send(track, sequence, 0, FILLER);
+        if (useEarlier(track, sequence)) {
+            send(track, sequence, 0, FILLER);
+        }
     }
 
     /** Leaves no hole on the track below this sequence. A track may start anywhere. */
@@ -473,11 +498,11 @@ final class LiveFiles {
                     retained.computeIfAbsent(name, _ -> new ArrayList<>()).add(piece.shifted(offset))));
         });
         named.values().removeIf(Map::isEmpty);
-        newestVersions.entrySet().removeIf(one -> !named.containsKey(name(one.getKey(), one.getValue())));
+        newestVersions.entrySet().removeIf(one -> !named.containsKey(versioned(one.getKey(), one.getValue())));
         newestVersions.forEach((path, version) -> {
-            Placed newest = find(name(path, version), 0);
+            Placed newest = find(versioned(path, version), 0);
             if (newest != null && newest.isInTop) {
-                retained.putIfAbsent(path, Objects.requireNonNull(retained.get(name(path, version))));
+                retained.putIfAbsent(path, Objects.requireNonNull(retained.get(versioned(path, version))));
             }
         });
         snapshots++;
@@ -496,7 +521,7 @@ final class LiveFiles {
     private Placed register(Reference reference, Placed placed, byte[] content) {
         String path = reference.path();
         int version = newestVersions.getOrDefault(path, 0);
-        var nearest = named.getOrDefault(name(path, version), new TreeMap<>())
+        var nearest = named.getOrDefault(versioned(path, version), new TreeMap<>())
                 .lowerEntry(reference.offset() + Math.max(1, content.length));
         if (nearest == null) {
             version = Math.max(version, spent.freeVersion(path));
@@ -507,16 +532,16 @@ final class LiveFiles {
         extend(placed, content);
         placed.version = version;
         newestVersions.put(path, version);
-        named.computeIfAbsent(name(path, version), _ -> new TreeMap<>()).put(reference.offset(), placed);
+        named.computeIfAbsent(versioned(path, version), _ -> new TreeMap<>()).put(reference.offset(), placed);
         return placed;
     }
 
     private Piece send(int track, long offset, byte[] content) {
+        firstSent.putIfAbsent(track, nextSequence[track]);
         return send(track, nextSequence[track]++, offset, content);
     }
 
     private Piece send(int track, int sequence, long offset, byte[] content) {
-        lowestSent.merge(track, sequence, Math::min);
         unsent.add(new Part(track, sequence, content));
         return Piece.of(offset, content, track, sequence, false);
     }
@@ -537,9 +562,5 @@ final class LiveFiles {
     private static int versionOf(String name) {
         String[] pathAndVersion = name.split("//", 2);
         return pathAndVersion.length == 1 ? 0 : Integer.parseInt(pathAndVersion[1]);
-    }
-
-    private static String name(String path, int version) {
-        return version == 0 ? path : TrackLayout.versioned(path, Integer.toString(version));
     }
 }

@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.LiveTrack.Taken;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Playlist.Item;
@@ -13,13 +14,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The part of a long window that a live playlist already had when its programme began here. The edge must not wait for hours
- * of video, and a playlist may not grow backwards (RFC 8216, 6.2.1). So these segments are listed as gaps at first, and filled
- * in from the newest. For one thread at a time.
+ * of video, and a playlist may not grow backwards (RFC 8216, 6.2.1). So these segments are listed at once, and read
+ * by whichever publisher has the programme: from both ends, since viewers go back a little or start over. Only one that cannot be had
+ * becomes a gap, since players never ask for a gap again. For one thread at a time.
  */
 final class LiveHistory {
     /** Keys and maps are read before the channel starts, so the window reaches back over no more of them. */
@@ -31,15 +35,33 @@ final class LiveHistory {
     private static final int LOCAL_TURN = 64;
     private static final int FETCHED_TURN = 2;
 
-    /** A source that fails is asked again a segment later, and the gap stays after so many tries at which it gave its newest. */
+    /** A source that fails is asked again a segment later, and the segment is a gap after so many tries at which it gave its newest. */
     private static final int TRIES = 3;
+
+    /**
+     * @param number the encoder's
+     * @param listedAs the players' number
+     * @param sequence its place on the track, if that is free
+     * @param segment as players have been promised it
+     */
+    record Owed(long number, long listedAs, int sequence, Segment segment) {}
+
+    /** By the players' numbers, the stretch in which segments without content are still to come, and so are no gaps. */
+    record Promises(long first, long last) {
+        static final Promises NONE = new Promises(Long.MAX_VALUE, Long.MIN_VALUE);
+        static final Promises ALL = new Promises(Long.MIN_VALUE, Long.MAX_VALUE);
+
+        boolean cover(long sequence) {
+            return sequence >= first && sequence <= last;
+        }
+    }
 
     private final LiveTitle title;
     private final LiveTrack track;
     private final LiveWindow window;
 
     /** Oldest first. */
-    private final Deque<Taken> owed = new ArrayDeque<>();
+    private final Deque<Owed> owed = new ArrayDeque<>();
 
     /** The encoder's numbers of the segments just before a discontinuity. Each stands for its encoding (RFC 8216, 4.3.2.3). */
     private final Set<Long> beforeBreaks = new HashSet<>();
@@ -52,6 +74,8 @@ final class LiveHistory {
 
     private long retryMs = Long.MIN_VALUE;
     private int failures;
+    /** A source may list more than it has kept, and then all is read from the newest. */
+    private boolean hasOldest = true;
 
     LiveHistory(LiveTitle title, LiveTrack track, LiveWindow window) {
         this.title = title;
@@ -67,8 +91,6 @@ final class LiveHistory {
         for (Item item : source.items().reversed()) {
             if (item.line().isUri()) {
                 number--;
-            } else if (item.line().tag().equals("EXT-X-DISCONTINUITY")) {
-                beforeBreaks.add(number - 1);
             } else if (number <= from
                     && (item.reference() != null || item.line().tag().equals("EXT-X-KEY"))) {
                 Long until = nextOfRole.put(LiveTags.role(item.line()), number);
@@ -84,13 +106,42 @@ final class LiveHistory {
         return number;
     }
 
-    /** Owes these segments, which lead up to the first that were taken, and returns those with a gap for each before them. */
-    List<Taken> begin(List<Segment> earlier, List<Taken> taken) {
-        Taken first = taken.getFirst();
-        for (int back = Math.min(earlier.size(), first.sequence); back > 0; back--) {
-            owed.add(first.gapBefore(back, earlier.get(earlier.size() - back)));
+    /** Owes the segments from {@code oldest} up to the first that were taken, and returns those with an empty one for each before them. */
+    List<Taken> begin(Playlist source, long oldest, List<Taken> taken) {
+        long first = source.number("EXT-X-MEDIA-SEQUENCE");
+        List<Segment> listed = source.segments();
+        List<Taken> earlier = LongStream.range(oldest, taken.getFirst().number)
+                .mapToObj(number -> taken.getFirst()
+                        .gapBefore((int) (taken.getFirst().number - number), listed.get((int) (number - first))))
+                .toList();
+        owe(
+                source,
+                earlier.stream()
+                        .map(one -> new Owed(one.number, one.number, one.sequence, one.segment))
+                        .toList(),
+                taken);
+        return Stream.concat(earlier.stream(), taken.stream()).toList();
+    }
+
+    /**
+     * Owes what another publisher of this encoder had promised.
+     *
+     * @param next the encoder's number after the last that players had from that one
+     */
+    void inherit(Playlist source, long next, List<Taken> taken) {
+        owe(source, window.inheritedPromises(next), taken);
+    }
+
+    private void owe(Playlist source, List<Owed> earlier, List<Taken> taken) {
+        owed.addAll(earlier);
+        tellOwed();
+        long number = source.number("EXT-X-MEDIA-SEQUENCE");
+        for (Item item : source.items()) {
+            number += item.line().isUri() ? 1 : 0;
+            if (item.line().tag().equals("EXT-X-DISCONTINUITY")) {
+                beforeBreaks.add(number - 1);
+            }
         }
-        title.files.setOwed(track.track(), owes());
         listedMs = taken.stream()
                 .flatMap(one -> Stream.ofNullable(one.stat))
                 .mapToLong(Stat::modifiedMs)
@@ -101,7 +152,6 @@ final class LiveHistory {
                 listedBytes.put(file.path(), one.stat.size());
             }
         }
-        return Stream.concat(owed.stream(), taken.stream()).toList();
     }
 
     boolean owes() {
@@ -110,10 +160,8 @@ final class LiveHistory {
 
     /** A restarted encoder writes other pictures under the old names. */
     void giveUp() {
-        if (owes()) {
-            owed.clear();
-            title.files.setOwed(track.track(), false);
-        }
+        owed.clear();
+        tellOwed();
     }
 
     /**
@@ -122,35 +170,52 @@ final class LiveHistory {
      * @param first the number of the first that is listed now
      */
     void fill(long first, List<Segment> listed, long nowMs) {
+        if (!title.files.knowsStock()) {
+            return;
+        }
+        while (owes() && (owed.getFirst().number < first || !window.lists(owed.getFirst().listedAs))) {
+            owed.removeFirst();
+            tellOwed();
+        }
         long bytes = 0;
         for (int files = 0, most = 1; owes() && nowMs >= retryMs && bytes < TURN_BYTES && files < most; files++) {
-            Taken gap = owed.getLast();
-            if (gap.number < first || !window.lists(gap.number) || !title.files.isFree(track.track(), gap.sequence)) {
-                giveUp();
-                break;
-            }
-            Segment segment = listed.get((int) (gap.number - first));
+            boolean isOldest = hasOldest && owed.size() % 2 == 0;
+            Deque<Owed> end = isOldest ? owed : owed.reversed();
+            Owed one = end.getFirst();
+            Segment segment = listed.get((int) (one.number - first));
             Reference file = segment.reference();
             Content content = file == null ? null : track.tryRead(file);
             boolean isFetched = file != null && file.url() != null;
+            if (isOldest && content == null && !segment.optional()) {
+                hasOldest = false;
+                break;
+            }
             if (content == null && isFetched && !segment.optional() && (!givesNewest(listed) || ++failures < TRIES)) {
                 retryMs = nowMs + segment.durationMs();
                 break;
             }
-            owed.removeLast();
-            title.files.setOwed(track.track(), owes());
+            end.removeFirst();
+            tellOwed();
             failures = 0;
             most = isFetched ? FETCHED_TURN : LOCAL_TURN;
             if (file != null && content != null && isSound(file, content)) {
-                window.fill(gap.number, title.files.placeEarlier(file, content.bytes(), track.track(), gap.sequence));
+                // A new session may have another name for it than players were given.
+                Reference promised = Objects.requireNonNullElse(one.segment.reference(), file);
+                window.fill(
+                        one.listedAs, title.files.placeEarlier(promised, content.bytes(), track.track(), one.sequence));
                 bytes += content.bytes().length;
-                if (beforeBreaks.contains(gap.number)) {
-                    track.sampleEarlier(gap.sequence, segment, content.bytes());
+                if (beforeBreaks.contains(one.number)) {
+                    track.sampleEarlier(one.sequence, segment, content.bytes());
                 }
             } else {
-                title.files.fillEarlier(track.track(), gap.sequence);
+                title.files.fillEarlier(track.track(), one.sequence);
             }
         }
+    }
+
+    private void tellOwed() {
+        title.files.setOwed(this, owes() ? track.track() : Track.NONE);
+        window.promise(owes() ? new Promises(owed.getFirst().listedAs, owed.getLast().listedAs) : Promises.NONE);
     }
 
     /** An encoder that restarts writes its first files before its playlist. A server's dates say nothing of that. */

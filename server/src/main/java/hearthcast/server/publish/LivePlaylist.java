@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.LiveTrack.Ready;
 import hearthcast.server.publish.LiveTrack.Taken;
@@ -50,6 +51,8 @@ final class LivePlaylist {
     /** For so many segments, a fetched playlist that has gone back over the same bytes is taken for a mirror that lags. */
     private static final int MOST_LAG = 4;
 
+    private static final long SEEK_EVERY_MS = 100;
+
     /** A duration of more than so many usual ones comes from a jump of the encoder's clock, or is a slate. */
     private static final int LONGEST_FACTOR = 4;
 
@@ -84,6 +87,8 @@ final class LivePlaylist {
     private long listedMs;
     private Course course = Course.CONTINUES;
     private long behindSinceMs = Long.MAX_VALUE;
+    /** When a listing first showed a run that has yet to be taken. */
+    private long restartSeenMs = Long.MAX_VALUE;
 
     /** The encoder's number of the segment to take next, or -1 for the first that it lists. */
     private long next = -1;
@@ -165,6 +170,7 @@ final class LivePlaylist {
             if (edgeNote != null) {
                 title.notes.put(EDGE_NOTE + path(), edgeNote);
             }
+            title.notes.compute(TitleIndex.PROMISE_NOTE + path(), (_, _) -> window.showsPromises() ? "" : null);
             return window.render(over, paceMs);
         }
     }
@@ -193,7 +199,7 @@ final class LivePlaylist {
     boolean refresh(Map<String, String> imports, boolean takes, long nowMs) {
         isTaking |= takes;
         file.moveTo(entrance);
-        if (isHurried) {
+        if (isHurried || (seeksOldRun(nowMs) && nowMs - file.askedMs() >= SEEK_EVERY_MS)) {
             isHurried = false;
             file.hurry();
         }
@@ -216,7 +222,7 @@ final class LivePlaylist {
             course = Course.RESTARTED;
         }
         Playlist source = latest;
-        if (takes && source != null && !isBehind()) {
+        if (takes && source != null && !isBehind() && !(course == Course.RESTARTED && seeksOldRun(nowMs))) {
             changed |= Boolean.TRUE.equals(trouble.attempt(() -> take(source, nowMs)));
         }
         standing = standing(nowMs);
@@ -239,10 +245,7 @@ final class LivePlaylist {
                 isRunning && file.problem() == null && !track.isDenied() && !file.isStalled(nowMs),
                 ended,
                 !listed.isEmpty()
-                        && (course == Course.RESTARTED
-                                || next < first + listed.size()
-                                || history.owes()
-                                || window.hasUnshown()),
+                        && (course == Course.RESTARTED || next < first + listed.size() || window.showsPromises()),
                 continuesAdopted,
                 segmentMs,
                 sightedMs,
@@ -266,7 +269,13 @@ final class LivePlaylist {
             course = Course.OLD;
         }
         continuesAdopted = adopted && !listed.isEmpty() ? course != Course.RESTARTED : continuesAdopted;
-        behindSinceMs = isBehind() ? Math.min(behindSinceMs, nowMs) : Long.MAX_VALUE;
+        if (course == Course.CONTINUES && behindSinceMs <= nowMs && file.isFetched()) {
+            title.hasMirrors = true;
+        }
+        behindSinceMs = course == Course.CONTINUES
+                ? Long.MAX_VALUE
+                : isBehind() ? Math.min(behindSinceMs, nowMs) : behindSinceMs;
+        restartSeenMs = course == Course.RESTARTED ? Math.min(restartSeenMs, nowMs) : restartSeenMs;
         resumeAt = course == Course.RESTARTED && moved && !adopted ? past.findNext(first, listed, NEAR_EDGE) : -1;
         long last = first + listed.size() - 1;
         if (!listed.isEmpty()
@@ -279,6 +288,11 @@ final class LivePlaylist {
             sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
             newestListed = last;
         }
+    }
+
+    /** For a while after a restart, another mirror may list last segments of the run before that this one never did. */
+    private boolean seeksOldRun(long nowMs) {
+        return title.hasMirrors && isTaking && restartSeenMs <= nowMs && nowMs - restartSeenMs < segmentMs;
     }
 
     private boolean isBehind() {
@@ -341,14 +355,15 @@ final class LivePlaylist {
             return false;
         }
         long oldest = stale > 0 && !restarted && !adopted ? history.reach(source, from) : from;
-        title.leaveRoom((int) (from - oldest));
         LiveTags.Placing tags = window.placeTags(source, restarted, paused, oldest, from + ready.size(), nowMs);
         ready = ready.stream()
                 .map(one -> tags.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
                 .toList();
         List<Taken> taken = track.take(ready, restarted, null);
-        if (oldest < from && taken.getFirst().number == from) {
-            taken = history.begin(listed.subList((int) (oldest - first), (int) (from - first)), taken);
+        if (next < 0 && !restarted && !taken.isEmpty() && oldest < taken.getFirst().number) {
+            taken = history.begin(source, oldest, taken);
+        } else if (adopted && !restarted && !history.owes()) {
+            history.inherit(source, next, taken);
         }
         boolean hasNews = !ready.isEmpty() || window.hasUnshown();
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
@@ -376,6 +391,8 @@ final class LivePlaylist {
                     entrance.shown() + " started over or skipped ahead; players will see a discontinuity or a jump");
         }
         course = Course.CONTINUES;
+        behindSinceMs = Long.MAX_VALUE;
+        restartSeenMs = restarted || (!ready.isEmpty() && !seeksOldRun(nowMs)) ? Long.MAX_VALUE : restartSeenMs;
         adopted &= ready.isEmpty();
         moved &= ready.isEmpty();
         paused &= ready.isEmpty();

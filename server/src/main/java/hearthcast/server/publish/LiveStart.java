@@ -36,6 +36,10 @@ final class LiveStart {
     private boolean leaps;
     private boolean hasSoughtRecording;
     private @Nullable Recording recording;
+    /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
+    private boolean finishesEvent;
+    /** Whether an origin that is out of reach may have the channel's end. */
+    private boolean isEndHidden;
 
     LiveStart(
             Destination destination,
@@ -66,9 +70,14 @@ final class LiveStart {
         if (last == null) {
             return false;
         }
-        boolean repeats = stream.source().hasEnded()
-                && last.lists(stream.dropTaken())
-                && !(stream.isEnding(nowMs) && last.gainsByReplacement(destination));
+        boolean repeats = stream.source().hasEnded();
+        last.meet(stream.dropTaken());
+        if (repeats && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
+            finishesEvent = last.isOfSameEvent();
+            repeats = finishesEvent
+                    && last.hasEnded()
+                    && !(stream.isEnding(nowMs) && last.gainsByReplacement(destination));
+        }
         if (!repeats) {
             recording = null;
             stream = streams.get();
@@ -82,9 +91,25 @@ final class LiveStart {
             return null;
         }
         TitleIndex index = LiveStream.readIndex(destination, destination.newest(title.id()));
-        return index != null && index.hasEnded() && index.playlists().keySet().containsAll(stream.entries())
+        isEndHidden = (index == null || !index.hasEnded()) && !destination.isCurrentAtAllKeepers(title.id());
+        return index != null
+                        && (index.hasEnded() || isAbandoned(index))
+                        && index.playlists().keySet().containsAll(stream.entries())
                 ? new Recording(title.id(), index)
                 : null;
+    }
+
+    /** Call before anything that drops the channel's past. Nobody is waiting for an encoder that has finished. */
+    private void requireNoHiddenEnd() throws IOException {
+        if (isEndHidden && stream.source().hasEnded()) {
+            throw new IOException(
+                    "the encoder has finished, and an origin that is out of reach may have more of " + name
+                            + "'s recording than it lists. Start the origins and run this again, or unpublish it to start afresh.");
+        }
+    }
+
+    private boolean isAbandoned(TitleIndex index) {
+        return Leap.ageMs(index, calendar) > ABANDONED_AFTER.toMillis();
     }
 
     /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */
@@ -93,10 +118,15 @@ final class LiveStart {
         Running from = running;
         if (from == null) {
             running = findRunning();
-            return running == null ? stream.start(destination, name, nowMs) : adopt(running, nowMs);
+            if (running != null) {
+                return adopt(running, nowMs);
+            }
+            requireNoHiddenEnd();
+            return stream.start(destination, name, nowMs);
         }
         Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
         if (after == null) {
+            requireNoHiddenEnd();
             leaps = true;
             return adopt(from, nowMs);
         }
@@ -139,7 +169,7 @@ final class LiveStart {
         TitleIndex index = LiveStream.readIndex(destination, newest);
         return index == null
                         || index.hasEnded()
-                        || Leap.ageMs(index, calendar) > ABANDONED_AFTER.toMillis()
+                        || (isAbandoned(index) && !finishesEvent)
                         || !stream.source().canFollow(index)
                 ? null
                 : new Running(title, index, newest, isClaimed);

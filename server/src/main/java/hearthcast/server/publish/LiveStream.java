@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -316,6 +317,10 @@ public final class LiveStream {
         if (ended) {
             return false;
         }
+        if (!live.files.knowsStock()) {
+            live.files.onStock(
+                    term == 0 ? Set.of() : destination.stock(listing().title().id()));
+        }
         refresh(nowMs);
         ended = isEnding(nowMs) && mayEnd.getAsBoolean();
         if (ended && source.hasUntaken()) {
@@ -405,7 +410,9 @@ public final class LiveStream {
         offeredTracks = listing().title().tracks().size();
         Map<String, String> texts = source.render(ended, offeredTracks);
         retained = live.files.retained(nowMs);
-        if (texts.equals(published) && !live.files.hasUnsent()) {
+        // A promised segment changes no text when it comes.
+        boolean hadPromised = lastIndex != null && !lastIndex.promising().isEmpty();
+        if (texts.equals(published) && !live.files.hasUnsent() && !hadPromised) {
             return;
         }
         published = texts;

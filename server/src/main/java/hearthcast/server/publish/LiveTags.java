@@ -92,7 +92,7 @@ final class LiveTags {
                     // reused.
                     boolean settled = before != null && i < tags.size() - 2;
                     own = Listed.of(
-                            tag.item,
+                            tag.item.line(),
                             placed.computeIfAbsent(line.text(), _ -> settled ? before : place(tag.file, before)));
                 }
             } catch (BadInput | UncheckedIOException e) {
@@ -140,7 +140,7 @@ final class LiveTags {
         Placed now = kept != null && !isDoubtful
                 ? kept
                 : fetched.computeIfAbsent(tag.file.url() + " " + tag.file.offset(), _ -> place(tag.file, before));
-        return old != null && kept != null && kept.hasSameBytes(now) ? old : Listed.of(tag.item, now);
+        return old != null && kept != null && kept.hasSameBytes(now) ? old : Listed.of(tag.item.line(), now);
     }
 
     /** Whether a later tag replaces this one. Throws if the newest such cannot be read either. */

@@ -28,7 +28,7 @@ final class LiveTitle {
     /** A rung fills a skip of so many numbers, since another may still list them. Past ten minutes' worth, all skip. */
     private static final int MOST_SKIPPED = 320;
 
-    /** The same for a track that is no rung, and room for a rung that starts behind the first. */
+    /** The same for a track that is no rung, and for a rung that starts ahead of the first. */
     private static final int SLACK = 16;
 
     /** In all the windows together, which keeps an index within what a small box has memory for. */
@@ -47,13 +47,18 @@ final class LiveTitle {
     /** What the manifests that were last rendered leave for a successor. */
     final Map<String, String> notes = new ConcurrentHashMap<>();
 
+    /** Whether its source has given an older playlist between two newer ones. */
+    volatile boolean hasMirrors;
+
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Place, Long> offsetsOfRungs = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();
+    /** By ladder, the sequence at which a run last began. */
+    private final Map<String, Integer> starts = new HashMap<>();
+
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
 
     private boolean isWindowFull;
-    private int earlier;
 
     LiveTitle(Input input, InstantSource calendar, Consumer<String> notices) {
         this(new PackageFiles(input, true), calendar, notices);
@@ -125,11 +130,6 @@ final class LiveTitle {
         }
     }
 
-    /** Ladders that start from now on leave sequence numbers for so many segments before their first. */
-    synchronized void leaveRoom(int segments) {
-        earlier = Math.max(earlier, segments);
-    }
-
     synchronized void reserveTracks(int count) {
         tracks = Math.max(tracks, count);
     }
@@ -148,8 +148,9 @@ final class LiveTitle {
         return joinRun(track, ladder, fillsSkips, number, last).orElseGet(() -> {
             int next = files.nextSequence(track);
             int ladderNext = nextSequence(ladder);
+            // Room is left for a past, which another rung or manifest may list further back.
             int sequence = ladderNext == 0
-                    ? (int) Math.min(number, (long) SLACK + earlier)
+                    ? (int) Math.min(number, MOST_SEGMENTS)
                     : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
             onSequence(track, ladder, number, sequence);
             return sequence;
@@ -174,7 +175,7 @@ final class LiveTitle {
         int next = files.nextSequence(track);
         // The first rung may have its number, and have placed nothing yet.
         int most = next == 0
-                ? Math.max(nextSequence(ladder), SLACK + earlier) + SLACK
+                ? Math.max(nextSequence(ladder), Math.max(SLACK, starts.getOrDefault(ladder, 0))) + SLACK
                 : Math.min(nextSequence(ladder) + (fillsSkips ? MOST_SKIPPED : SLACK), next + MOST_FILLERS);
         boolean follows =
                 next > 0 && !offset.equals(offsetsOfRungs.get(new Place(ladder, track))) && last + offset >= next - 2;
@@ -200,6 +201,7 @@ final class LiveTitle {
 
     synchronized void onSequence(int track, String ladder, long number, int sequence) {
         ladders.put(track, ladder);
+        starts.put(ladder, sequence);
         offsets.put(ladder, sequence - number);
         offsetsOfRungs.put(new Place(ladder, track), sequence - number);
     }

@@ -1,10 +1,12 @@
 package hearthcast.server.publish;
 
+import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.Skipped;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.publish.LiveFiles.Placed;
+import hearthcast.server.publish.LiveHistory.Promises;
 import hearthcast.server.publish.LiveTrack.Taken;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Rendition.Segment;
@@ -16,6 +18,7 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -57,16 +60,16 @@ final class LiveWindow {
 
     /** A line with its final URI, and the bytes behind that. */
     record Listed(PlaylistLine line, @Nullable Placed placed) {
-        static Listed of(Item item, @Nullable Placed placed) {
-            String uri = item.line().uri();
+        static Listed of(PlaylistLine line, @Nullable Placed placed) {
+            String uri = line.uri();
             if (uri == null
                     || placed == null
                     || placed.version() == 0
                     || PublishedNames.VERSION.matcher(uri).find()) {
-                return new Listed(item.line(), placed);
+                return new Listed(line, placed);
             }
             String version = TrackLayout.VERSION_PARAMETER + "=" + placed.version();
-            return new Listed(item.line().withUri(Uris.withQuery(uri, version)), placed);
+            return new Listed(line.withUri(Uris.withQuery(uri, version)), placed);
         }
     }
 
@@ -90,6 +93,12 @@ final class LiveWindow {
             Listed uri,
             Segment segment,
             @Nullable Instant date) {
+        /** Whether it has no content, and yet is no gap. */
+        boolean isPromise() {
+            return uri.placed == null
+                    && lines.stream().noneMatch(line -> line.tag().equals("EXT-X-GAP"));
+        }
+
         Entry withLines(List<PlaylistLine> others) {
             return with(others, uri);
         }
@@ -122,8 +131,12 @@ final class LiveWindow {
     private List<Entry> carried = List.of();
     private List<Entry> run = List.of();
 
-    /** By the encoder's number, the segments that the next update puts in place of their gaps. */
+    /** By the players' number, the promised segments that the next update gives their content. */
     private final Map<Long, Placed> filled = new HashMap<>();
+
+    private Promises promises = Promises.NONE;
+    /** Those of the last update. */
+    private Promises shownPromises = Promises.NONE;
 
     private List<Listed> asWritten = List.of();
     private List<PlaylistLine> trailer = List.of();
@@ -158,17 +171,59 @@ final class LiveWindow {
         return entry == null ? null : entry.uri.placed;
     }
 
-    boolean lists(long sourceSequence) {
-        return inRun(sourceSequence) != null;
+    /** Whether a segment that players have had under this number is still there. */
+    boolean lists(long sequence) {
+        List<Entry> oldest = carried.isEmpty() ? run : carried;
+        return !oldest.isEmpty() && sequence >= oldest.getFirst().sequence;
     }
 
-    /** The segment of a gap has come after all. Players get it with the next {@link #update}. */
-    void fill(long sourceSequence, Placed placed) {
-        filled.put(sourceSequence, placed);
+    /** A promised segment has come. Players get it with the next {@link #update}. */
+    void fill(long sequence, Placed placed) {
+        filled.put(sequence, placed);
+    }
+
+    /** Others that have not come are gaps from the next {@link #update} on. */
+    void promise(Promises now) {
+        promises = now;
+    }
+
+    synchronized boolean showsPromises() {
+        return !shownPromises.equals(Promises.NONE);
     }
 
     boolean hasUnshown() {
-        return !filled.isEmpty();
+        return !promises.equals(shownPromises);
+    }
+
+    /** @param next the encoder's number after the last that was adopted */
+    List<LiveHistory.Owed> inheritedPromises(long next) {
+        Piece after = null;
+        long afterSequence = 0;
+        List<LiveHistory.Owed> owed = new ArrayList<>();
+        for (Entry entry : carried.reversed()) {
+            next--;
+            if (entry.uri.placed != null && entry.sequence > promises.last()) {
+                after = entry.uri.placed.first();
+                afterSequence = entry.sequence;
+            } else if (promises.cover(entry.sequence)) {
+                int at = after == null || after.track() < TrackLayout.FIRST_MEDIA_TRACK
+                        ? -1
+                        : after.sequence() - (int) (afterSequence - entry.sequence);
+                owed.add(new LiveHistory.Owed(next, entry.sequence, at, entry.segment));
+            }
+        }
+        return owed.reversed();
+    }
+
+    private Entry settled(Entry entry) {
+        Placed come = filled.get(entry.sequence);
+        if (come != null) {
+            return entry.with(entry.lines, Listed.of(entry.uri.line, come));
+        }
+        return !promises.cover(entry.sequence) && entry.isPromise()
+                ? entry.withLines(Stream.concat(entry.lines.stream(), Stream.of(new PlaylistLine(0, GAP)))
+                        .toList())
+                : entry;
     }
 
     /**
@@ -205,6 +260,10 @@ final class LiveWindow {
             @Nullable Long added,
             LiveSeams.Owed owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
+        carried = carried.stream().map(this::settled).toList();
+        run = run.stream().map(this::settled).toList();
+        filled.clear();
+        shownPromises = promises;
         List<Entry> older = new ArrayList<>(carried);
         int runLength = run.size();
         if (restarted) {
@@ -246,7 +305,6 @@ final class LiveWindow {
         }
         length = reading.jumps ? 0 : length;
         run = reading.entries;
-        filled.clear();
         leap = run.isEmpty() ? leap : null;
         spliced |= reading.seam == Seam.MARKED;
         spliced |= !run.isEmpty() && (reading.hasSkipped || (last == null && addedDiscontinuities != 0));
@@ -350,15 +408,22 @@ final class LiveWindow {
             if (item.line().isUri()) {
                 segments.put(number++, placed);
             } else if (placed != null) {
-                placedTags.put(item.line().number(), Listed.of(item, placed));
+                placedTags.put(item.line().number(), Listed.of(item.line(), placed));
             }
         }
+        promises = Promises.ALL; // Its gaps are marked already.
         Reading reading =
                 new Reading(published, new LiveTags.Placing(placedTags, Map.of()), segments, null, false, null);
         published.items().forEach(reading::add);
         carried = reading.entries;
         asWritten = reading.all;
         length = carried.size();
+        LongSummaryStatistics unread = carried.stream()
+                .filter(Entry::isPromise)
+                .mapToLong(Entry::sequence)
+                .summaryStatistics();
+        promises = new Promises(unread.getMin(), unread.getMax());
+        shownPromises = promises;
         spliced = !carried.isEmpty();
         leap = ahead;
         targetDurationS = published.number("EXT-X-TARGETDURATION");
@@ -587,15 +652,13 @@ final class LiveWindow {
             Entry entry = inRun(sourceSequence);
             if (entry == null && fresh.containsKey(sourceSequence)) {
                 entry = newEntry(item);
-            } else if (entry != null && filled.containsKey(sourceSequence)) {
-                entry = entry.with(entry.lines, Listed.of(item, filled.get(sourceSequence)));
             }
             if (entry != null) {
                 // The encoder's text has one tag for a key or map whose bytes have changed, and players need both.
                 spliced |= entry.state.stream().anyMatch(this::isOutdated);
                 // ffmpeg and nginx-rtmp forget a discontinuity once its tag has slid out, and a number may not change.
                 spliced |= entry.discontinuities != sourceDiscontinuities;
-                if (entry.uri.placed == null && !item.gap()) {
+                if (entry.uri.placed == null && !item.gap() && !promises.cover(entry.sequence)) {
                     all.add(made(GAP));
                     lines.add(new PlaylistLine(0, GAP));
                 }
@@ -674,7 +737,7 @@ final class LiveWindow {
                     List.copyOf(state.values()),
                     mapKeys,
                     List.of(),
-                    Listed.of(item, fresh.get(sourceSequence)),
+                    Listed.of(item.line(), fresh.get(sourceSequence)),
                     item.segment(),
                     date);
             restarted = false;

@@ -9,9 +9,12 @@ import hearthcast.server.publish.Edition.Part;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The media of a channel that has ended, by which a later publisher tells whether its encoder lists anything else. */
+/** The media of a channel that has ended or been abandoned, by which a later publisher tells whether its encoder has the same event. */
 final class Recording {
     private record Mark(long length, long checksum) {
         static Mark of(Piece piece) {
@@ -22,8 +25,12 @@ final class Recording {
     private final Set<Long> keys = new HashSet<>();
     private final Set<Mark> marks = new HashSet<>();
     private final Set<Mark> met = new HashSet<>();
+    private final @Nullable Mark last;
+    private final boolean hasEnded;
 
     Recording(int edition, TitleIndex index) {
+        int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
+        NavigableMap<Long, Mark> ofTop = new TreeMap<>();
         for (List<Piece> file : index.files().values()) {
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
@@ -31,19 +38,34 @@ final class Recording {
                 keys.add(piece.key(edition));
                 // No checksum covers just a file that grew, or one that the rest of another leads.
                 boolean isRecut = piece.offset() < 0 || (media.size() == 1 && file.size() > 1);
-                marks.add(isRecut ? new Mark(file.getLast().end(), Piece.UNCHECKED) : Mark.of(piece));
+                Mark mark = isRecut ? new Mark(file.getLast().end(), Piece.UNCHECKED) : Mark.of(piece);
+                marks.add(mark);
+                if (top == Track.NONE || piece.track() == top) {
+                    ofTop.put(SegmentKey.of(edition, piece.track(), piece.sequence()), mark);
+                }
             }
         }
+        last = ofTop.isEmpty() ? null : ofTop.lastEntry().getValue();
+        hasEnded = index.hasEnded();
     }
 
-    /** Whether it lists all the media among these. */
-    boolean lists(List<Part> parts) {
-        return parts.stream()
+    boolean hasEnded() {
+        return hasEnded;
+    }
+
+    /** Takes note of what the encoder lists. */
+    void meet(List<Part> parts) {
+        parts.stream()
                 .filter(part -> isMedia(part.track()) && part.length() > Track.GAP_BYTES)
-                .allMatch(this::meet);
+                .forEach(this::meet);
     }
 
-    /** Whether the origins lack some of it, while all of it was among what {@link #lists} has been given. */
+    /** Whether the encoder lists nothing else, or has its last picture. It may have what was a gap, or came too late. */
+    boolean isOfSameEvent() {
+        return marks.containsAll(met) || met.contains(last);
+    }
+
+    /** Whether the encoder has all of it, and more than the origins do. */
     boolean gainsByReplacement(Destination destination) throws IOException {
         if (!met.containsAll(marks)) {
             return false;
@@ -52,14 +74,12 @@ final class Recording {
         for (int edition : keys.stream().map(SegmentKey::title).distinct().toList()) {
             held.addAll(destination.stock(edition));
         }
-        return !held.containsAll(keys);
+        return !held.containsAll(keys) || met.size() > marks.size();
     }
 
-    private boolean meet(Part part) {
+    private void meet(Part part) {
         Mark exact = Mark.of(Piece.of(0, part.content().get(), part.track(), part.sequence(), false));
-        Mark mark = marks.contains(exact) ? exact : new Mark(part.length(), Piece.UNCHECKED);
-        met.add(mark);
-        return marks.contains(mark);
+        met.add(marks.contains(exact) ? exact : new Mark(part.length(), Piece.UNCHECKED));
     }
 
     private static boolean isMedia(int track) {

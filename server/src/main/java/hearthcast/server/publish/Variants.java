@@ -4,6 +4,7 @@ import hearthcast.client.hls.PlaylistLine;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Reference.Kind;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a live ladder's media playlists under the paths that they first had. A CDN may give them new URLs each time that
@@ -29,14 +31,22 @@ final class Variants {
                     file(item).sourceName()),
             item -> file(item).path());
 
+    /** What a playlist is to a player. All else may be measured or named afresh for each session. */
+    private static final List<String> NATURE = List.of(
+            "TYPE", "NAME", "LANGUAGE", "CHANNELS", "CHARACTERISTICS", "FORCED", "CODECS", "RESOLUTION", "VIDEO-RANGE");
+
     /** Each as it was last listed, by path. */
     private final Map<String, Item> known = new LinkedHashMap<>();
+
+    /** The paths in the last top playlist. */
+    private Set<String> listed = Set.of();
 
     /** Takes on the paths in the top playlist that another publisher gave players. */
     void adopt(Playlist published) {
         published.items().stream()
                 .filter(Variants::isListing)
                 .forEach(item -> known.put(file(item).path(), item));
+        listed = Set.copyOf(known.keySet());
     }
 
     void forget(Predicate<String> path) {
@@ -60,6 +70,7 @@ final class Variants {
                 });
             }
         }
+        pairByRank(fetched, paths);
         Set<String> taken = new HashSet<>(known.keySet());
         taken.add(top.path());
         Set<String> noted = new HashSet<>();
@@ -78,12 +89,47 @@ final class Variants {
                             item.described(),
                             false));
         }
+        listed = noted;
         return new Playlist(
                 top.path(),
                 top.items().stream()
                         .map(item -> renamed.getOrDefault(item, item))
                         .toList(),
                 top.variables());
+    }
+
+    /** If as many of one nature have gone as have come, they are the same ones, in the order of their bandwidths. */
+    private void pairByRank(List<Item> fetched, Map<URI, String> paths) {
+        Set<URI> met = new HashSet<>(paths.keySet());
+        Map<List<String>, List<Item>> come = fetched.stream()
+                .filter(item -> met.add(file(item).url()))
+                .sorted(Comparator.comparingLong(Variants::bandwidth))
+                .collect(Collectors.groupingBy(Variants::nature));
+        come.forEach((nature, items) -> {
+            List<String> gone = known.entrySet().stream()
+                    .filter(old -> listed.contains(old.getKey())
+                            && !paths.containsValue(old.getKey())
+                            && nature(old.getValue()).equals(nature))
+                    .sorted(Comparator.comparingLong(old -> bandwidth(old.getValue())))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            for (int i = 0; i < items.size() && gone.size() == items.size(); i++) {
+                paths.put(file(items.get(i)).url(), gone.get(i));
+            }
+        });
+    }
+
+    private static List<String> nature(Item item) {
+        return NATURE.stream().map(name -> attribute(item, name)).toList();
+    }
+
+    private static long bandwidth(Item item) {
+        return PlaylistReader.wholeNumber(attribute(item, "BANDWIDTH"));
+    }
+
+    private static String attribute(Item item, String name) {
+        return Objects.toString(
+                Objects.requireNonNullElse(item.described(), item.line()).attribute(name), "");
     }
 
     /** Live playlists that differ only in their queries have one path. */

@@ -82,6 +82,51 @@ class LiveOriginsTest {
     }
 
     @Test
+    void anAnnouncementEndsWhenTheOriginsHaveTheEventsEnd() throws Exception {
+        int tv = list(1, 100);
+        byte[] end = new TitleIndex("v.m3u8", Map.of("v.m3u8", "#EXT-X-ENDLIST\n"), Map.of(), List.of()).toBytes();
+        cluster.awaitDirectory(0);
+        assertThat(announced()).isEqualTo(100);
+
+        publisher.putUnlisted(List.of(
+                Signer.of(cluster.dir.manifestSigningKey()).sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0), end)));
+
+        eventually("no audience is expected", () -> announced() == 0);
+    }
+
+    @Test
+    void anAnnouncementGoesOnWithItsProgrammeAndNoFurther() throws Exception {
+        list(1, 100);
+        list(1, 0);
+        assertThat(announced()).isEqualTo(100);
+
+        list(2, 0);
+        assertThat(announced()).isZero();
+    }
+
+    @Test
+    void anEditionIsLostOnlyIfEveryKeeperSaysSo() throws Exception {
+        int tv = list();
+        eventually("both have nothing of it", () -> publisher.isLost(tv));
+
+        cluster.stop(1);
+
+        assertThat(publisher.isLost(tv)).isFalse();
+    }
+
+    @Test
+    void keepersDoNotSpeakForAnEditionThatTheyKnowToBeReplaced() throws Exception {
+        int tv = list();
+        eventually("both answer", () -> publisher.isCurrentAtAllKeepers(tv));
+
+        int next = list();
+        cluster.awaitDirectory(0);
+
+        assertThat(publisher.isCurrentAtAllKeepers(tv)).isFalse();
+        eventually("both speak for the next", () -> publisher.isCurrentAtAllKeepers(next));
+    }
+
+    @Test
     void aPublisherGoesOnInItsEditionWhenEveryOriginHasRestartedCleanly() throws Exception {
         int tv = onAir();
         for (int restarts = 0; restarts < 2; restarts++) {
@@ -222,10 +267,19 @@ class LiveOriginsTest {
         return cluster.admin.get(cluster.origin(0), BusyTitles.PATH, int[].class);
     }
 
+    private static int announced() throws IOException {
+        return cluster.control.listing().titleNamed("tv").announcedViewers();
+    }
+
     private static int list() throws IOException {
+        return list(0, 0);
+    }
+
+    private static int list(long programme, int viewers) throws IOException {
         int id = cluster.control.begin("tv", "", false);
         Track track = new Track(600, SEGMENT_BYTES, 4_000, 0, Track.NONE);
-        cluster.control.commit(new Title(id, "tv", List.of(track, track, track), true, 0, 0));
+        cluster.control.commit(
+                new Title(id, "tv", List.of(track, track, track), true, 0, viewers).withProgramme(programme));
         return id;
     }
 }

@@ -1,0 +1,182 @@
+package hearthcast.box.playback;
+
+import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveChannel;
+import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.server.publish.LiveEnv;
+import hearthcast.server.source.Cdn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An event has run for minutes when its publisher starts, and all of it comes to be played. */
+class LongPastTest extends ChannelStage {
+    @AutoClose
+    private final Cdn cdn = new Cdn();
+
+    private final LiveEnv env = new LiveEnv(() -> Instant.ofEpochMilli(1_000_000 + nowMs), Runnable::run);
+    private volatile int made = 100;
+    private volatile String run = "s";
+    private volatile String end = "";
+
+    LongPastTest() throws IOException {
+        cdn.script = ask -> Cdn.ok(
+                ask.name().endsWith(".ts")
+                        ? Cdn.media(ask.name())
+                        : IntStream.range(0, made)
+                                .mapToObj(n -> "#EXTINF:2,\n" + run + n + ".ts\n")
+                                .collect(Collectors.joining(
+                                        "", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n", end)));
+    }
+
+    @Test
+    void aSegmentThatIsYetToBeReadIsNoGapAndIsNotDenied() throws Exception {
+        beginToRead();
+
+        assertThat(text("v.m3u8")).contains("\ns0.ts", "\ns40.ts").doesNotContain("GAP");
+        assertThat(cluster.get("tv/s40.ts").statusCode()).isEqualTo(503);
+        grow(5);
+        assertThat(cluster.text("tv/s40.ts")).endsWith("s40.ts");
+    }
+
+    @Test
+    void whoeverStartsOverNeedNotWaitForTheRest() throws Exception {
+        made = 1000;
+        replacePublisher(false);
+        grow(3);
+
+        assertThat(index().files()).containsKeys("s0.ts", "s970.ts").doesNotContainKey("s500.ts");
+    }
+
+    @Test
+    void aRangeOfAFileThatIsPartlyReadIsNotDenied() throws Exception {
+        encoder.write("all.m4s", "pictures".repeat(400));
+        encoder.write(
+                "v.m3u8",
+                IntStream.range(0, 400)
+                        .mapToObj(n -> "#EXTINF:2,\n#EXT-X-BYTERANGE:8@" + 8 * n + "\nall.m4s\n")
+                        .collect(Collectors.joining("", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n", "")));
+        start(encoder, "v.m3u8", false);
+        pass(STEP_MS);
+
+        assertThat(cluster.get("tv/all.m4s", "Range", "bytes=1600-1607").statusCode())
+                .isEqualTo(503);
+        pass(SEGMENT_MS);
+        assertThat(cluster.get("tv/all.m4s", "Range", "bytes=1600-1607").body())
+                .asString()
+                .isEqualTo("pictures");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aSuccessorReadsWhatWasStillOwed(boolean standby, boolean hasEnded) throws Exception {
+        beginToRead();
+        end = hasEnded ? "#EXT-X-ENDLIST\n" : "";
+
+        LiveChannel successor = replacePublisher(standby);
+        grow(hasEnded ? 0 : 10);
+        pass(hasEnded ? 40_000 : 0);
+
+        assertThat(states).containsEntry(successor, hasEnded ? State.ENDED : State.PUBLISHING);
+        assertAllPlays();
+        assertThat(cluster.text("tv/s40.ts?hearthcast-edition=0")).endsWith("s40.ts");
+    }
+
+    @Test
+    void aStandbyLeavesAloneTheKeysThatWereUsedAndNeverListed() throws Exception {
+        beginToRead();
+        cluster.stored.put(SegmentKey.of(0, TrackLayout.FIRST_MEDIA_TRACK, 40), new byte[1]);
+
+        replacePublisher(true);
+        grow(10);
+
+        assertAllPlays();
+    }
+
+    @Test
+    void whatAnotherEncoderCannotGiveBecomesGaps() throws Exception {
+        beginToRead();
+        run = "t";
+
+        replacePublisher(false);
+        grow(3);
+
+        assertThat(cluster.text("tv/v.m3u8")).contains("#EXT-X-GAP\ns40.ts", ",\ns99.ts", ",\nt101.ts");
+        assertThat(cluster.get("tv/s40.ts").statusCode()).isEqualTo(404);
+    }
+
+    /** The MPD lists only the newest four. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 100})
+    void anMpdThatIsNamedFirstCutsNothingOff(int segments) throws Exception {
+        for (int n = 0; n < segments; n++) {
+            encoder.segment(n, HIGH, LOW);
+        }
+        String mpd = Files.readString(encoder.folder.resolve("top.mpd"));
+        encoder.window = segments;
+        encoder.segment(segments - 1, HIGH, LOW);
+        encoder.write("top.mpd", mpd);
+
+        start(encoder, "top.mpd top.m3u8", false);
+        pass(5 * SEGMENT_MS);
+
+        assertThat(text("300.m3u8")).contains("\n300-0.m4s").doesNotContain("GAP");
+        assertThat(track(2)).hasSize(segments);
+        assertInStep();
+    }
+
+    @Test
+    void norDoesARungWithAShorterWindow() throws Exception {
+        for (int n = 0; n < 100; n++) {
+            encoder.window = 4;
+            encoder.segment(n, HIGH);
+            encoder.window = 100;
+            encoder.segment(n, LOW);
+        }
+
+        start(encoder, "top.m3u8", false);
+        pass(5 * SEGMENT_MS);
+
+        assertThat(cluster.text("tv/300-0.m4s")).isEqualTo("a 300 0");
+    }
+
+    private void beginToRead() throws IOException {
+        replacePublisher(false);
+        pass(5 * STEP_MS);
+        assertThat(cdn.count("s40.ts")).isZero();
+    }
+
+    private LiveChannel replacePublisher(boolean standby) {
+        Input input = new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS);
+        running.clear();
+        running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
+        return running.getFirst();
+    }
+
+    private void grow(int segments) throws IOException {
+        for (int count : IntStream.rangeClosed(made + 1, made + segments).toArray()) {
+            made = count;
+            pass(SEGMENT_MS);
+        }
+    }
+
+    private void assertAllPlays() throws Exception {
+        assertThat(cluster.text("tv/v.m3u8")).contains("\ns0.ts").doesNotContain("GAP", "DISCONTINUITY\n");
+        for (int n = 0; n < 100; n++) {
+            assertThat(cluster.text("tv/s" + n + ".ts")).endsWith("s" + n + ".ts");
+        }
+    }
+}
