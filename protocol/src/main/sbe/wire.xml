@@ -60,6 +60,7 @@
       <validValue name="UNREACHABLE" description="The two never connected.">7</validValue>
       <validValue name="CORRUPT">8</validValue>
       <validValue name="SLOW" description="A parent that did not keep up with its children.">9</validValue>
+      <validValue name="UNANSWERED" description="The two have not connected yet, and still may.">10</validValue>
     </enum>
     <composite name="Review" description="What became of one grant.">
       <type name="box" primitiveType="int64"/>

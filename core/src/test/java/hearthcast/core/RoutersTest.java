@@ -96,6 +96,24 @@ class RoutersTest {
                 .isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConnectionCountsAsFailedOnlyOnceItIsGivenUp(boolean hasFailed) {
+        stage.lend(20, 1);
+        Home viewer = stage.viewer(50);
+        stage.lost = datagram ->
+                List.of(GreetDecoder.TEMPLATE_ID, PunchDecoder.TEMPLATE_ID).contains(datagram.type())
+                        && (hasFailed || shard.counters().get(ShardCounter.REVIEWS) == 0);
+        for (int request = 0; request < 5; request++) {
+            var _ = Ending.request(viewer);
+            stage.runMs(4_000);
+        }
+
+        assertThat(shard.counters().get(ShardCounter.REVIEWS)).isPositive();
+        assertThat(shard.counters().get(ShardCounter.unreachable(Router.OPEN)) > 0)
+                .isEqualTo(hasFailed);
+    }
+
     @Test
     void aNewViewerBehindASymmetricRouterFindsOutInTimeForItsFirstSegment() {
         for (int serial = 1; serial <= 40; serial++) {

@@ -200,7 +200,7 @@ public final class Asker {
             link.send(shard, report);
             return;
         }
-        if (outcome == Outcome.UNREACHABLE && !isAbroad(shard)) {
+        if (outcome == Outcome.UNANSWERED && !isAbroad(shard)) {
             reach.onUnanswered(shard);
         }
         reviews.add(review);

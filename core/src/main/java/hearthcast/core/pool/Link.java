@@ -294,11 +294,15 @@ final class Link {
             if (!connected) {
                 home.count(everConnected ? HomeCounter.SOURCES_SILENT : HomeCounter.SOURCES_UNREACHABLE);
             }
+            if (!everConnected) {
+                var _ = home.asker.withdraw(grant);
+                home.asker.review(grant, shard, Outcome.UNREACHABLE, 0);
+            }
         } else if (nowUs >= greetUs) {
             greet();
             // The shard should hear of it with the ask that this is about to cause.
             if (!connected && greetings == 2) {
-                review(everConnected ? Outcome.SILENT : Outcome.UNREACHABLE);
+                review(everConnected ? Outcome.SILENT : Outcome.UNANSWERED);
             }
         } else if (connected && nowUs - sentUs >= Sizes.KEEP_OPEN_US) {
             sentUs = nowUs;

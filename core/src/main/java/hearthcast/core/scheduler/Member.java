@@ -50,6 +50,9 @@ final class Member {
     /** The same for wrong bytes, which may follow any other verdict. */
     long unaccused;
 
+    /** The same for the count of connections, which waits for a verdict that is final. */
+    long uncounted;
+
     // RollCall
     boolean doubted;
     long calledUs;

@@ -5,6 +5,7 @@ import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.message.Outcome;
 import hearthcast.protocol.message.ReviewDecoder;
+import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.ServerLink;
 
 /**
@@ -48,6 +49,7 @@ final class Reputation {
     static void onGrant(Member box) {
         box.unreviewed = box.unreviewed << 1 | 1;
         box.unaccused = box.unaccused << 1 | 1;
+        box.uncounted = box.uncounted << 1 | 1;
     }
 
     /** So that a box that gets no work can still earn it back. */
@@ -75,10 +77,11 @@ final class Reputation {
         boolean isNews = isFirst || (isLate && (box.unaccused & bit) != 0);
         box.unreviewed &= ~bit;
         box.unaccused &= isLate ? ~bit : -1;
-        if (isFirst && outcome == Outcome.UNREACHABLE) {
-            counters.increment(ShardCounter.unreachable(box.candidates.router));
-        } else if (isFirst) {
-            counters.increment(ShardCounter.connected(box.candidates.router));
+        if ((box.uncounted & bit) != 0 && outcome != Outcome.UNANSWERED) {
+            box.uncounted &= ~bit;
+            Router router = box.candidates.router;
+            counters.increment(
+                    outcome == Outcome.UNREACHABLE ? ShardCounter.unreachable(router) : ShardCounter.connected(router));
         }
         if (isNews
                 && outcome != Outcome.UNREADABLE
@@ -97,7 +100,7 @@ final class Reputation {
             }
             case CORRUPT -> box.trust *= 1 - 0.75f * weight;
             case SLOW -> box.bytesPerS *= 1 - 0.4f * weight;
-            case UNREACHABLE -> rollCall.onComplaint(box, nowUs);
+            case UNANSWERED, UNREACHABLE -> rollCall.onComplaint(box, nowUs);
             default -> {
                 // All of a relay's guests miss it at once, and would leave it useless long after its return.
                 box.trust *= box.doubted && box.relays > 0 ? 1 : 1 - 0.12f * weight;
@@ -107,7 +110,7 @@ final class Reputation {
     }
 
     private float weigh(long viewer, Outcome outcome, long nowUs) {
-        if (outcome == Outcome.DELIVERED || outcome == Outcome.UNREACHABLE) {
+        if (outcome == Outcome.DELIVERED || outcome == Outcome.UNANSWERED || outcome == Outcome.UNREACHABLE) {
             return 1;
         }
         counters.increment(ShardCounter.REVIEWS_BAD);
