@@ -32,6 +32,9 @@ let cluster = {};
 let player;
 let retry;
 
+/** Looks whether the name that is playing has come to mean something else. */
+let lookForSuccessor = () => {};
+
 /** The code of the refusal that is shown under the picture, if one is. */
 let refusal;
 
@@ -113,8 +116,20 @@ function liveWatcher() {
   };
 }
 
-/** `startPosition` is in seconds; hls.js takes -1 for the start, or for the live edge. */
-function play(playlist, startPosition = -1) {
+/** The editions and live programmes that a URL or a playlist names. */
+const marksOf = (text) => text.match(/hearthcast-(edition|programme)=[\w.-]+/g) ?? [];
+
+/** Whether a top playlist leads to other video than that which has these marks. */
+function isSuccessor(text, marks) {
+  const own = marksOf(text);
+  return marks.size > 0 && own.length > 0 && !own.some((mark) => marks.has(mark));
+}
+
+/**
+ * `startPosition` is in seconds; hls.js takes -1 for the start, or for the live edge. It holds only in the video that has
+ * been played so far, whose `marks` these are.
+ */
+function play(playlist, startPosition = -1, marks = new Set()) {
   clearTimeout(retry);
   player?.destroy();
   if (!Hls.isSupported()) {
@@ -127,22 +142,47 @@ function play(playlist, startPosition = -1) {
     const fresh = new URL(url);
     fresh.searchParams.set("t", Date.now());
     xhr.open("GET", fresh);
+    marksOf(url).forEach((mark) => marks.add(mark));
     watchForRefusal(playlist, url, xhr);
   };
   const cannotPlay = (why) => say(`This page cannot play it (${why}).`);
   const pLoader = playlistLoader(cannotPlay);
-  const hls = new Hls({ maxBufferLength: 10, maxMaxBufferLength: 10, backBufferLength: 6, startPosition, xhrSetup, pLoader });
+  const hls = new Hls({ maxBufferLength: 10, maxMaxBufferLength: 10, backBufferLength: 6, autoStartLoad: false, xhrSetup, pLoader });
   const watchLive = liveWatcher();
   let playing;
   let news = [];
+  let replacement = [];
+  const sayNews = () => say(...(news.length ? news : replacement));
   player = hls;
   video.loop = true;
+  video.onended = null;
+  lookForSuccessor = async () => {
+    const top = await fetch(playlist, { cache: "no-store" }).then(async (answer) => `${answer.url} ${await answer.text()}`).catch(() => "");
+    if (player !== hls || !isSuccessor(top, marks)) return;
+    video.loop = false;
+    video.onended = () => play(playlist, -1, marks);
+    replacement = ["This title has been replaced. The new one plays after the end.", "warn"];
+    if (video.ended) video.onended();
+    else sayNews();
+  };
+  hls.on(Hls.Events.MANIFEST_LOADED, (_, { networkDetails }) => {
+    const top = `${networkDetails.responseURL} ${networkDetails.response}`;
+    if (isSuccessor(top, marks)) {
+      startPosition = -1;
+      marks.clear();
+      sources.clear();
+      replacement = ["The title was replaced, and this is the new one.", ""];
+      sayNews();
+    }
+    marksOf(top).forEach((mark) => marks.add(mark));
+    hls.startLoad(startPosition);
+  });
   const redraw = () => drawStrip(hls.levels[hls.loadLevel]?.details?.fragments ?? [], playing);
   hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
     const hadNews = news.length;
     news = watchLive(details);
     video.loop &&= !details.live;
-    if (news.length || hadNews) say(...news);
+    if (news.length || hadNews) sayNews();
   });
   hls.on(Hls.Events.FRAG_LOADED, (_, { frag, networkDetails }) => {
     const isOurs = new URL(networkDetails.responseURL).origin === playlist.origin;
@@ -150,7 +190,7 @@ function play(playlist, startPosition = -1) {
     if (frag.type === "main") sources.set(frag.sn, source);
     const { loaded, loading } = frag.stats;
     list(playlist, frag.url, { source, bytes: loaded, tookMs: loading.end - loading.start });
-    say(...news);
+    sayNews();
     redraw();
   });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
@@ -161,12 +201,13 @@ function play(playlist, startPosition = -1) {
     if (!fatal) return;
     if (UNPLAYABLE.test(details)) return cannotPlay(details);
     if (type !== Hls.ErrorTypes.NETWORK_ERROR) say(`The player has stopped (${details}), and starts again.`, "warn");
+    else if (response?.code === 404 && hls.levels.length) say("What was playing has been replaced or unpublished.", "warn");
     else if (response?.code === 404) say(`Nothing is published at ${playlist.pathname}. The player keeps trying.`);
     else if (response?.code !== 503) say("The gateway does not answer. Is the demo still running? The player keeps trying.");
     // Having given up, hls.js holds its errors against every rung, so a new one takes over.
     const live = hls.levels.some((level) => level.details?.live);
     clearTimeout(retry);
-    retry = setTimeout(() => play(playlist, live ? -1 : video.currentTime || startPosition), RETRY_MS);
+    retry = setTimeout(() => play(playlist, live ? -1 : video.currentTime || startPosition, marks), RETRY_MS);
   });
   // Browsers pause an `autoplay` video that is scrolled out of view. One that refuses to play still has its controls.
   hls.on(Hls.Events.MANIFEST_PARSED, () => video.play().catch(() => {}));
@@ -200,6 +241,8 @@ function playChosen() {
 }
 
 follow(({ frames }) => {
+  // Asking for a top playlist costs an ask of a scheduler, so the page does so only when homes have had news.
+  if (frames.at(-1).all.total_directory_version !== cluster.total_directory_version) lookForSuccessor();
   cluster = frames.at(-1).all;
   if (refusal) sayRefused(refusal);
 });

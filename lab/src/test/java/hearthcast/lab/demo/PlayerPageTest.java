@@ -18,8 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,25 +35,80 @@ class PlayerPageTest {
 
     private final Map<String, byte[]> sample = new ConcurrentHashMap<>();
     private volatile String source = REFUSE;
+    private volatile int edition = 1;
+    private volatile int oldestEdition = 1;
+
+    /** The first that was fetched of each edition. */
+    private final Map<Integer, String> firstSegments = new ConcurrentHashMap<>();
+
+    private HttpServer site;
+    private String origin;
 
     @TempDir
     Path scratch;
 
-    @Test
-    void itGivesTheReasonForAShortageRecoversAndPlaysWhatIsTyped() throws Exception {
+    @BeforeEach
+    void serve() throws IOException {
         try (var zip = new ZipInputStream(new ByteArrayInputStream(Bundled.bytes("/hearthcast/lab/demo/sample.zip")))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 sample.put(entry.getName(), zip.readAllBytes());
             }
         }
-        HttpServer site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        String origin = "http://127.0.0.1:" + site.getAddress().getPort();
+        site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        origin = "http://127.0.0.1:" + site.getAddress().getPort();
         byte[] link = Json.MAPPER.writeValueAsBytes(Map.of("url", origin + "/sample/master.m3u8"));
         site.createContext("/sample.json", exchange -> send(exchange, 200, link));
         site.createContext("/sample/", this::gateway);
         site.createContext("/ep#1/", this::gateway);
+        site.createContext("/film/", this::film);
+        site.createContext("/film/360p/init", this::gateway);
+        site.createContext("/dashboard.json", this::figures);
         site.createContext("/", PlayerPageTest::asset);
         site.start();
+    }
+
+    @AfterEach
+    void stop() {
+        site.stop(0);
+    }
+
+    @Test
+    void aReplacedTitleIsFinishedAndItsSuccessorPlayedFromItsStart() throws Exception {
+        source = "peer";
+        try (Tab tab = new Tab(scratch)) {
+            tab.open(origin + "/index.html?play=film/360p/index.m3u8");
+            tab.awaitText("#arrivals", "peer");
+
+            edition = 2;
+            tab.awaitText("#trouble", "The new one plays after the end");
+            assertThat(firstSegments).containsOnlyKeys(1);
+            tab.evaluate("document.querySelector('video').currentTime = 59");
+            tab.awaitText("#trouble", "this is the new one");
+            tab.awaitText("#arrivals tbody", "^0\\d\\.m4s");
+            assertThat(firstSegments).containsEntry(2, "360p/00.m4s");
+        }
+    }
+
+    @Test
+    void aTitleThatGoesUnderThePlayerIsNotContinuedInItsSuccessor() throws Exception {
+        source = "peer";
+        try (Tab tab = new Tab(scratch)) {
+            tab.open(origin + "/index.html?play=film/360p/index.m3u8");
+            tab.awaitText("#arrivals tbody", "(?s)peer.*peer");
+            tab.evaluate("document.querySelector('video').pause(); document.querySelector('video').currentTime = 20");
+            tab.awaitText("#arrivals tbody", "^1\\d\\.m4s");
+
+            edition = 2;
+            oldestEdition = 2;
+            tab.evaluate("document.querySelector('video').currentTime = 45");
+            tab.awaitText("#trouble", "this is the new one");
+            tab.awaitText("#arrivals tbody", "^0\\d\\.m4s");
+            assertThat(firstSegments).containsEntry(2, "360p/00.m4s");
+        }
+    }
+
+    @Test
+    void itGivesTheReasonForAShortageRecoversAndPlaysWhatIsTyped() throws Exception {
         try (Tab tab = new Tab(scratch)) {
             tab.open(origin + "/index.html");
             tab.awaitText("#arrivals", "refused");
@@ -105,9 +164,31 @@ class PlayerPageTest {
             tab.awaitText("#trouble", "The stream has stopped");
             sample.put("360p/live.m3u8", film.getBytes(UTF_8));
             tab.awaitText("#trouble", "The stream has ended");
-        } finally {
-            site.stop(0);
         }
+    }
+
+    private void film(HttpExchange exchange) throws IOException {
+        String file = exchange.getRequestURI().getPath().split("/", 3)[2];
+        Matcher named = Pattern.compile("hearthcast-edition=(\\d)")
+                .matcher(exchange.getRequestURI().toString());
+        if (!named.find()) {
+            String playlist = new String(sample.get(file), UTF_8).replace(".m4s", ".m4s?hearthcast-edition=" + edition);
+            send(exchange, 200, playlist.getBytes(UTF_8));
+        } else if (Integer.parseInt(named.group(1)) < oldestEdition) {
+            send(exchange, 404, "gone".getBytes(UTF_8));
+        } else {
+            firstSegments.putIfAbsent(Integer.parseInt(named.group(1)), file);
+            gateway(exchange);
+        }
+    }
+
+    private void figures(HttpExchange exchange) throws IOException {
+        var frame = Map.of("atMs", 1, "all", Map.of("total_directory_version", edition), "regions", Map.of());
+        send(
+                exchange,
+                200,
+                Json.MAPPER.writeValueAsBytes(
+                        Map.of("regions", List.of(), "servers", List.of(), "frames", List.of(frame))));
     }
 
     private void gateway(HttpExchange exchange) throws IOException {
