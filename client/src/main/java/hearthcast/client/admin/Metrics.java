@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Label;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -50,6 +51,14 @@ public final class Metrics {
                     series.isCounter(),
                     () -> (double) counters.get(constant) * series.scale(),
                     Stream.concat(Stream.of(labels), series.labels().stream()).toArray(String[]::new));
+        }
+    }
+
+    /** Stops reporting every series that has all these labels. */
+    public void forget(String... labels) {
+        List<Label> all = Labels.of(labels).stream().toList();
+        for (Family family : families.values()) {
+            family.series.keySet().removeIf(own -> own.stream().toList().containsAll(all));
         }
     }
 

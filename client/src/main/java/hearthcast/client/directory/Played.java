@@ -2,6 +2,8 @@ package hearthcast.client.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
@@ -21,8 +23,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has been played, and from where. Only a home knows that, so each tells a scheduler after it has polled for the
@@ -37,7 +42,7 @@ public final class Played {
     public static final String HANDOVERS = "scheduler_fallback_handovers";
 
     public static final String ROUTE = "/played";
-    public static final int MAX_REPORT_BYTES = 512;
+    public static final int MAX_REPORT_BYTES = 1_024;
     private static final int EDITIONS_PER_REPORT = 16;
 
     /** A look-up of a title waits behind a report. */
@@ -62,7 +67,27 @@ public final class Played {
     }
 
     /** The editions are replaced ones that were played from the home's own cache. */
-    public record Report(long home, int epoch, Map<Count, Long> counts, List<Integer> editions) {}
+    public record Report(
+            long home,
+            int epoch,
+            Map<Count, Long> counts,
+            List<Integer> editions,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
+            List<Tally> tallies) {}
+
+    /** All that one start of a scheduler had been told when it answered a report, sealed under the epoch's master key. */
+    public record Tally(String scheduler, double startedS, Map<Count, Long> counts, int epoch, long seal) {
+        /** Ends the names of the counters in which a scheduler gives the tallies that it was shown, with the two labels below. */
+        public static final String HEARD = "_heard";
+
+        public static final String SCHEDULER = "scheduler";
+        public static final String STARTED = "started";
+
+        public Tally withSeal(long other) {
+            return new Tally(scheduler, startedS, counts, epoch, other);
+        }
+    }
 
     private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
@@ -71,20 +96,37 @@ public final class Played {
     /** The polling thread's own. */
     private final long[] reported = new long[Count.values().length];
 
+    /** The latest that this home was given, if any. The polling thread's own. */
+    private List<Tally> tallies = List.of();
+
+    private @Nullable URI toldLast;
+
     public void add(Count count, long amount) {
         totals.addAndGet(count.ordinal(), amount);
+    }
+
+    public Map<Count, Long> counts() {
+        return Stream.of(Count.values())
+                .collect(Collectors.toMap(count -> count, count -> totals.get(count.ordinal())));
+    }
+
+    public void raiseTo(Map<Count, Long> counts) {
+        counts.forEach((count, amount) -> totals.accumulateAndGet(count.ordinal(), amount, Math::max));
     }
 
     void addEdition(int title) {
         editions.add(title);
     }
 
-    public void reportTo(Metrics metrics, String bytes, String handovers) {
+    public void reportTo(Metrics metrics, String bytes, String handovers, String... labels) {
         for (Count count : Count.values()) {
             if (count == Count.HANDOVERS) {
-                metrics.counter(handovers, "Requests sent to the fallback whose bytes are unknown.", () -> of(count));
+                metrics.counter(
+                        handovers, "Requests sent to the fallback whose bytes are unknown.", () -> of(count), labels);
             } else {
-                metrics.counter(bytes, "Bytes played.", () -> of(count), "source", count.label());
+                String[] all = Stream.concat(Stream.of(labels), Stream.of("source", count.label()))
+                        .toArray(String[]::new);
+                metrics.counter(bytes, "Bytes played.", () -> of(count), all);
             }
         }
     }
@@ -102,10 +144,15 @@ public final class Played {
         editions.removeIf(id -> !listing.isReplaced(id));
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
         boolean isHeard = true;
-        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0)) {
-            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse));
+        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0) || hasMovedTo(scheduler)) {
+            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse, tallies));
             try {
-                client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
+                byte[] tally = client.withTimeout(TIMEOUT)
+                        .send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
+                tallies = tally.length == 0 || !hasNews()
+                        ? List.of()
+                        : List.of(Json.MAPPER.readValue(tally, Tally.class));
+                toldLast = scheduler;
                 inUse.forEach(editions::remove);
             } catch (HttpTimeoutException late) {
                 // A paused scheduler still counts it, and savings are better understated than counted twice.
@@ -116,6 +163,11 @@ public final class Played {
             news.forEach((count, amount) -> reported[count.ordinal()] += amount);
         }
         return isHeard;
+    }
+
+    /** The last scheduler may have died, and its tally should not wait for this home to play again. */
+    private boolean hasMovedTo(URI scheduler) {
+        return !tallies.isEmpty() && !scheduler.equals(toldLast);
     }
 
     /** Where a home posts this {@link Report}. */
@@ -141,7 +193,7 @@ public final class Played {
     }
 
     /** The route's name keeps it apart from a datagram's seal. */
-    private static long seal(Mac mac, byte[] body) {
+    public static long seal(Mac mac, byte[] body) {
         byte[] text = (ROUTE + new String(body, UTF_8)).getBytes(UTF_8);
         return mac.of(new UnsafeBuffer(text), text.length);
     }

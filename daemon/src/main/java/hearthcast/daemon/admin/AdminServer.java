@@ -22,19 +22,19 @@ public final class AdminServer implements AutoCloseable {
     private final @Nullable Listener secure;
     private final Metrics metrics = new Metrics();
     private final Map<String, Supplier<@Nullable String>> checks = new ConcurrentSkipListMap<>();
+    private final long startedMs = System.currentTimeMillis();
     private volatile @Nullable KeyWatch keys;
     private volatile boolean starting = true;
 
     private AdminServer(Listener open, @Nullable Listener secure) {
         this.open = open;
         this.secure = secure;
-        long startedMs = System.currentTimeMillis();
         Runtime runtime = Runtime.getRuntime();
         metrics.gauge(
                 "healthy",
                 "1 while every health check passes.",
                 () -> problems().isEmpty() ? 1 : 0);
-        metrics.gauge("start_time_seconds", "When the process started, since 1970.", () -> (double) startedMs / 1e3);
+        metrics.gauge("start_time_seconds", "When the process started, since 1970.", this::startedS);
         metrics.gauge("heap_bytes", "Java heap in use.", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
         open.route("GET", "/health", Access.ANYONE, 0, _ -> healthReply());
         open.route("HEAD", "/health", Access.ANYONE, 0, _ -> healthReply());
@@ -116,6 +116,11 @@ public final class AdminServer implements AutoCloseable {
         if (secure != null) {
             secure.ready();
         }
+    }
+
+    /** Since 1970. */
+    public double startedS() {
+        return (double) startedMs / 1e3;
     }
 
     public ServerStatus status() {

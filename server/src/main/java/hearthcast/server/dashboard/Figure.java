@@ -51,7 +51,6 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             sum("origin_cap_bytes_per_second"),
             rate("directory_egress_bytes"),
             new Figure("directory_egress_bytes", Kind.TOTAL).as("total_"),
-            sum("directory_cap_bytes_per_second"),
             rate("ledger_receipts_credited"),
             rate("ledger_settled"),
             rate("ledger_settle_seconds"),
@@ -59,6 +58,7 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
 
     static final List<Figure> OF_HOMES = List.of(
             sum("home_info"),
+            sum("directory_version").as("total_"),
             sum("viewer_requests_open"),
             new Figure("home_sources_connected", Kind.SUM).as("total_"),
             new Figure("home_sources_unreachable", Kind.SUM).as("total_"),

@@ -5,9 +5,11 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Played.Tally;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -15,12 +17,16 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns rounds of answers into what the page draws. Thread-safe. */
 final class History {
     static final int MAX_FRAMES = 300;
     private static final int CUT_OFF_AFTER_S = 30;
-    private static final String CAP = "origin_cap_bytes_per_second";
+    private static final String CAP = "cap_bytes_per_second";
+
+    /** A home that falls silent is missed if it has played within this time, by which all rates have forgotten it. */
+    private static final long MISSED_FOR_NS = 2 * Readings.SLOW_WINDOW_NS;
 
     /** A smaller step up cures no shortage. */
     private static final double RAISE = 1.1;
@@ -38,6 +44,7 @@ final class History {
     private final List<String> regions;
     private final List<URI> homes;
     private final Map<URI, Readings> readings = new HashMap<>();
+    private final Map<URI, String> regionsOfHomes = new HashMap<>();
     private final Deque<Frame> frames = new ArrayDeque<>();
     private List<ServerRow> servers = List.of();
 
@@ -51,6 +58,7 @@ final class History {
     synchronized void add(long atMs, long atNs, Map<URI, ServerStatus> answers) {
         Frame frame = new Frame(atMs, new HashMap<>(), new HashMap<>());
         List<ServerRow> rows = new ArrayList<>();
+        shareWordOfSchedulers(answers);
         boolean hasControl = canCommit(spec.controls(), answers);
         for (Server server : spec.servers()) {
             ServerStatus status = answers.get(server.metricsUri());
@@ -72,16 +80,11 @@ final class History {
                 totals(frame, server.region()).forEach(own::addTotalsTo);
             }
         }
-        for (URI home : homes) {
-            ServerStatus status = answers.get(home);
-            if (status != null) {
-                String region = regions.stream()
-                        .filter(name -> status.sum("home_info", name) > 0)
-                        .findFirst()
-                        .orElse("");
-                readings(home, Figure.OF_HOMES).add(atNs, status, totals(frame, region));
-            }
-        }
+        homes.forEach(home -> addHome(home, atNs, answers.get(home), frame));
+        statuses(spec.servers(), answers)
+                .filter(status -> status.has(CAP))
+                .max(Comparator.comparingDouble(status -> status.sum("directory_version")))
+                .ifPresent(newest -> frame.all.put(CAP, newest.sum(CAP)));
         frame.all.put("ledger_groups_stopped", (double) stoppedLedgerGroups(answers));
         frame.all.put("cap_lately_raised", wasCapLatelyRaised(frame) ? 1.0 : 0.0);
         servers = rows;
@@ -106,6 +109,39 @@ final class History {
                 frames.stream().filter(frame -> !isKnown || frame.atMs > atMs).toList());
     }
 
+    private void shareWordOfSchedulers(Map<URI, ServerStatus> answers) {
+        Map<String, URI> named = spec.servers().stream().collect(Collectors.toMap(Server::name, Server::metricsUri));
+        statuses(spec.servers(), answers)
+                .flatMap(status -> status.samples().stream())
+                .forEach(sample -> {
+                    URI scheduler = named.get(sample.labels().getOrDefault(Tally.SCHEDULER, ""));
+                    String started = sample.labels().get(Tally.STARTED);
+                    if (scheduler != null && started != null) {
+                        readings(scheduler, Figure.OF_SERVERS).addHeard(sample, Double.parseDouble(started));
+                    }
+                });
+    }
+
+    private void addHome(URI home, long atNs, @Nullable ServerStatus status, Frame frame) {
+        Readings own = readings(home, Figure.OF_HOMES);
+        if (status != null) {
+            String region = regions.stream()
+                    .filter(name -> status.sum("home_info", name) > 0)
+                    .findFirst()
+                    .orElse("");
+            regionsOfHomes.put(home, region);
+            own.add(atNs, status, totals(frame, region));
+        } else {
+            own.lastRates(atNs, Readings.SLOW_WINDOW_NS)
+                    .forEach((key, rate) -> totals(frame, regionsOfHomes.getOrDefault(home, ""))
+                            .forEach(total -> total.merge(key, rate, Double::sum)));
+        }
+        boolean hasPlayed = own.lastRates(atNs, MISSED_FOR_NS).entrySet().stream()
+                .anyMatch(rate -> rate.getKey().startsWith("viewer_bytes.") && rate.getValue() > 0);
+        frame.all.merge("homes_playing", hasPlayed ? 1.0 : 0.0, Double::sum);
+        frame.all.merge("homes_lost", hasPlayed && status == null ? 1.0 : 0.0, Double::sum);
+    }
+
     /** Rates still hold refusals from before that, of which the present cap is not the cause. */
     private boolean wasCapLatelyRaised(Frame now) {
         return frames.stream()
@@ -125,10 +161,12 @@ final class History {
     }
 
     private static boolean canCommit(List<Server> group, Map<URI, ServerStatus> answers) {
-        List<ServerStatus> up = group.stream()
-                .flatMap(server -> Stream.ofNullable(answers.get(server.metricsUri())))
-                .toList();
+        List<ServerStatus> up = statuses(group, answers).toList();
         return up.size() > group.size() / 2 && up.stream().anyMatch(status -> status.sum("replica_leader") > 0);
+    }
+
+    private static Stream<ServerStatus> statuses(List<Server> servers, Map<URI, ServerStatus> answers) {
+        return servers.stream().flatMap(server -> Stream.ofNullable(answers.get(server.metricsUri())));
     }
 
     private Readings readings(URI process, List<Figure> figures) {

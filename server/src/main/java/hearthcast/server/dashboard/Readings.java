@@ -1,11 +1,15 @@
 package hearthcast.server.dashboard;
 
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.admin.ServerStatus.Sample;
+import hearthcast.client.directory.Played.Tally;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One process's latest answers, from which its rates come. A restart, which zeroes its counters, forgets all but totals. */
 final class Readings {
@@ -15,15 +19,13 @@ final class Readings {
     /** A player with a full buffer, or near a title's end, asks for nothing for longer; and so long may a refusal take. */
     static final long SLOW_WINDOW_NS = 30_000_000_000L;
 
-    private record Reading(long atNs, double startedS, Map<String, Double> values) {}
+    private record Reading(long atNs, double startedS, Map<String, Double> values, Set<String> slowRates) {}
 
     private final List<Figure> figures;
     private final Deque<Reading> recent = new ArrayDeque<>();
 
-    /** Each total as the process last gave it, and what it had reached before its latest start. */
-    private final Map<String, Double> latestTotals = new HashMap<>();
-
-    private final Map<String, Double> earlierTotals = new HashMap<>();
+    /** The most that each total is known to have reached, by when the process started. */
+    private final Map<Double, Map<String, Double>> totalsByStart = new HashMap<>();
 
     Readings(List<Figure> figures) {
         this.figures = figures;
@@ -31,11 +33,8 @@ final class Readings {
 
     /** Takes an answer, and combines the process's figures into each of {@code totals}. Rates need a second answer. */
     void add(long atNs, ServerStatus status, List<Map<String, Double>> totals) {
-        Reading now = new Reading(atNs, status.sum("start_time_seconds"), new HashMap<>());
-        if (recent.removeIf(old -> old.startedS != now.startedS)) {
-            latestTotals.forEach((key, value) -> earlierTotals.merge(key, value, Double::sum));
-            latestTotals.clear();
-        }
+        Reading now = new Reading(atNs, status.sum("start_time_seconds"), new HashMap<>(), new HashSet<>());
+        recent.removeIf(old -> old.startedS != now.startedS);
         while (recent.size() > 1 && atNs - recent.getFirst().atNs > SLOW_WINDOW_NS) {
             recent.removeFirst();
         }
@@ -51,8 +50,11 @@ final class Readings {
                     .filter(sample -> sample.name().equals(figure.metric()))
                     .forEach(sample -> values.merge(figure.key(sample), sample.value(), figure::combine));
             now.values.putAll(values);
+            if (figure.kind() == Figure.Kind.SLOW_RATE) {
+                now.slowRates.addAll(values.keySet());
+            }
             if (figure.kind() == Figure.Kind.TOTAL) {
-                latestTotals.putAll(values);
+                values.forEach((key, value) -> raise(now.startedS, key, value));
                 continue;
             } else if (figure.kind() == Figure.Kind.RATE || figure.kind() == Figure.Kind.SLOW_RATE) {
                 Reading then = figure.kind() == Figure.Kind.RATE ? lately : longAgo;
@@ -66,13 +68,39 @@ final class Readings {
         }
     }
 
+    /** Takes another scheduler's word of what this one had counted. */
+    void addHeard(Sample sample, double startedS) {
+        for (Figure figure : figures) {
+            if (figure.kind() == Figure.Kind.TOTAL && sample.name().equals(figure.metric() + Tally.HEARD)) {
+                raise(startedS, figure.key(sample), sample.value());
+            }
+        }
+    }
+
+    /** The slow rates over the window that ends now, of a process that has fallen silent. Empty if it was so throughout. */
+    Map<String, Double> lastRates(long atNs, long windowNs) {
+        Map<String, Double> rates = new HashMap<>();
+        recent.stream().filter(old -> atNs - old.atNs <= windowNs).findFirst().ifPresent(then -> {
+            for (String key : recent.getLast().slowRates) {
+                double growth = recent.getLast().values.getOrDefault(key, 0.0) - then.values.getOrDefault(key, 0.0);
+                rates.put(key, Math.max(0, growth) * 1e9 / (double) windowNs);
+            }
+        });
+        return rates;
+    }
+
     /** What a process has counted stays true whether or not it still answers. */
     void addTotalsTo(Map<String, Double> figures) {
-        earlierTotals.forEach((key, value) -> figures.merge(key, value, Double::sum));
-        latestTotals.forEach((key, value) -> figures.merge(key, value, Double::sum));
+        for (Map<String, Double> totals : totalsByStart.values()) {
+            totals.forEach((key, value) -> figures.merge(key, value, Double::sum));
+        }
     }
 
     boolean hasTotals() {
-        return !latestTotals.isEmpty() || !earlierTotals.isEmpty();
+        return !totalsByStart.isEmpty();
+    }
+
+    private void raise(double startedS, String key, double value) {
+        totalsByStart.computeIfAbsent(startedS, _ -> new HashMap<>()).merge(key, value, Math::max);
     }
 }

@@ -24,6 +24,7 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.server.bootstrap.Replicas;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -366,6 +367,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                         () -> startedEmpty && !heardControl ? 1 : 0);
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
+        admin.metrics().gauge("cap_bytes_per_second", "The whole cap, as it was set.", () -> {
+            Listing now = current();
+            return now == null ? 0 : (double) now.settings().cap().bytesPerS();
+        });
         supply.serveServers(admin);
         Witnesses.serve(
                 admin, () -> mayVouch && !isUnseated(listing()) ? listing().version() : Witnesses.UNSURE);
@@ -373,22 +378,28 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         admin.route("POST", WAIVE, Access.ADMIN, request -> AdminReply.json(waive(request.json(Long.class))));
         admin.route("GET", LeaseCalls.ROUTE, Access.SERVER, 0, request -> AdminReply.json(grantLease(request)));
         if (homes != null) {
-            Played played = new Played();
-            homes.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
-                Played.Report report = request.json(Played.Report.class);
-                for (int id : played.collect(report, request.body(), request.number("seal"), get())) {
-                    if (id >= 0 && listing().isReplaced(id)) {
-                        playedFromCaches.touch(id);
-                    }
-                }
-                return AdminReply.empty();
-            });
-            played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
+            servePlayed(homes, admin);
             supply.serveHomes(homes);
             supply.serveWatchers(homes, this::hearsAllSchedulers, admin.metrics());
             supply.reportTo(admin.metrics());
             homes.reportTo(admin.metrics(), "homes");
         }
+    }
+
+    private void servePlayed(Listener listener, AdminServer admin) {
+        Played played = new Played();
+        played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
+        PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
+        listener.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
+            Played.Report report = request.json(Played.Report.class);
+            for (int id : played.collect(report, request.body(), request.number("seal"), get())) {
+                if (id >= 0 && listing().isReplaced(id)) {
+                    playedFromCaches.touch(id);
+                }
+            }
+            Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
+            return tally == null ? AdminReply.empty() : AdminReply.json(tally);
+        });
     }
 
     private void follow() {

@@ -1,6 +1,6 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
 import {
-  BUDGET_MS, MOST_LOWERED, capUsed, capWords, wholeCap, connections, decisionMs, follow, lagMs, loweredShare, played, refusals,
+  BUDGET_MS, MOST_LOWERED, capUsed, capWords, connections, decisionMs, follow, lagMs, loweredShare, played, refusals,
   refusedShare, shareFrom, strains, supply,
 } from "./verdict.js";
 
@@ -137,7 +137,7 @@ function drawCharts(region) {
     line("over a home's limit", "cache", local, (f) => f.scheduler_asks_over_limit)]);
   draw("cap", [
     line("sent", "central", whole, (f) => mbps(f.origin_egress_bytes + (f.directory_egress_bytes ?? 0))),
-    line("cap", "bad", whole, (f) => mbps(wholeCap(f)), true)]);
+    line("cap", "bad", whole, (f) => mbps(f.cap_bytes_per_second), true)]);
   draw("ledger", [
     line("oldest uncommitted", "cache", whole, lagMs),
     { ...line("mean commit", "mixed", whole, commitMs), sparse: true }]);

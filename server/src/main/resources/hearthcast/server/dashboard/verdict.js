@@ -9,6 +9,9 @@ const SHORTAGES = ["no_capacity", "too_slow"];
 const OTHER_CAUSES = { unavailable: ": origins lack it, or cannot read it", revoked: ": a sampled home is revoked" };
 export const BUDGET_MS = 30;
 
+/** In a large sample, somebody is always switching a box off. */
+const MOST_LOST = 0.05;
+
 const total = (f, metric) =>
   Object.keys(f).filter((key) => key.startsWith(`${metric}.`)).reduce((sum, key) => sum + f[key], 0);
 
@@ -36,9 +39,7 @@ export const played = (f, source) => f[`${total(f, "viewer_bytes") > 0 ? "viewer
 export const shareFrom = (f, source) => played(f, source) / (played(f, "peer") + played(f, "central") + played(f, "fallback"));
 
 export const capUsed = (all) => (all.origin_cap_bytes_per_second === 0 ? 1 : all.origin_egress_bytes / all.origin_cap_bytes_per_second);
-// The cap covers content and the directory. Under a cap of 0, the directory keeps a trickle that is no part of it.
-export const wholeCap = (all) => all.origin_cap_bytes_per_second && all.origin_cap_bytes_per_second + (all.directory_cap_bytes_per_second ?? 0);
-export const capWords = (all) => `${number(mbps(wholeCap(all)))} Mbps`;
+export const capWords = (all) => `${number(mbps(all.cap_bytes_per_second))} Mbps`;
 
 /** Whether the cap has just been raised and is not full again. Figures then still show a shortage that it no longer causes. */
 export const isCapEased = (all) => all.cap_lately_raised > 0 && !strains(all, all).cap;
@@ -122,6 +123,9 @@ function alarms(view, { all, regions }) {
       [all.origin_rescues_refused > 0 && !isEased, "bad", "Central is full, and turns away viewers who are about to stall"],
       [boxless, "bad", `Viewers in ${boxless} have no boxes, and depend on central or other regions`],
       [idle, "bad", `Boxes in ${idle} carry next to nothing: viewers cannot reach them, or what they hold`],
+      [noOrigin, "bad", "No origin answers: only what boxes hold can play"],
+      [all.homes_lost > MOST_LOST * all.homes_playing, "warn",
+        `${number(all.homes_lost)} of ${number(all.homes_playing)} sampled homes that were playing stopped answering`],
       [refused > 0 && isOver, "warn", `${percent(refused)} of sampled requests were refused in the last 30 s${since}`],
       [borrowing, "warn", `No scheduler answers in ${borrowing}: viewers there get only what other regions' boxes can send`],
       [isFallingBack && !unscheduled, "warn", "Some viewers reach no scheduler, and are sent to the fallback"],
@@ -133,7 +137,6 @@ function alarms(view, { all, regions }) {
       [short, "warn", `Most viewers in ${short} find no box, and depend on central`]),
     unfelt: raised(
       [all.ledger_groups_stopped > 0, "bad", "The ledger has stopped: boxes are not being credited"],
-      [noOrigin, "bad", "No origin answers: only what boxes hold can play"],
       [unwell, "warn", `${unwell} of ${view.servers.length} servers need${unwell === 1 ? "s" : ""} attention`],
       [drained, "warn", `Drained: ${drained}`],
       [strained.cap, "warn", `Central is at its cap of ${capWords(all)}`],

@@ -49,6 +49,7 @@ class DashboardPageTest {
 
     private final Map<String, Double> levels = new HashMap<>(Map.of(
             "scheduler_boxes", 20.0,
+            "cap_bytes_per_second", 1e6,
             "origin_cap_bytes_per_second", 1e6,
             "ledger_lag_seconds", 0.0,
             "viewer_decision_seconds:percentile=p99", 0.005));
@@ -56,6 +57,7 @@ class DashboardPageTest {
     /** The levels that are different in the last round. */
     private final Map<String, Double> changes = new HashMap<>();
 
+    private boolean homeDies;
     private final Set<String> dead = new HashSet<>();
     private final ClusterBuilder cluster =
             new ClusterBuilder(ClusterBuilder.portsFrom(9_000)).region("north", 2, 1, Region.UNLIMITED);
@@ -139,7 +141,7 @@ class DashboardPageTest {
                 "viewer_refusals:reason=no_capacity", 0.5,
                 "scheduler_asks_unmet_last_resort", 1.0,
                 "origin_rescues_refused", 1.0));
-        changes.put("origin_cap_bytes_per_second", 5e7);
+        changes.putAll(Map.of("cap_bytes_per_second", 5e7, "origin_cap_bytes_per_second", 5e7));
         show();
 
         assertThat(header())
@@ -150,10 +152,36 @@ class DashboardPageTest {
     @Test
     void oneThatIsFullAgainIs() throws Exception {
         rates.putAll(Map.of("viewer_refusals:reason=no_capacity", 0.5, "origin_egress_bytes", 1.9e6));
-        changes.put("origin_cap_bytes_per_second", 2e6);
+        changes.putAll(Map.of("cap_bytes_per_second", 2e6, "origin_cap_bytes_per_second", 2e6));
         show();
 
         assertThat(header()).startsWith("bad").contains("central's cap is 16 Mbps");
+    }
+
+    @Test
+    void theCapIsShownAsItWasSetWhateverTheSharesOfThoseThatAnswer() throws Exception {
+        levels.putAll(Map.of("cap_bytes_per_second", 1_250.0, "origin_cap_bytes_per_second", 0.0));
+        show();
+
+        assertThat(tab.text("#tiles")).contains("of 0.01 Mbps");
+    }
+
+    @Test
+    void theOnlyPlayingHomeDies() throws Exception {
+        homeDies = true;
+        show();
+
+        assertThat(header()).isEqualTo("warn: 1 of 1 sampled homes that were playing stopped answering");
+        assertThat(tiles()).startsWith("90%");
+    }
+
+    @Test
+    void nobodyIsSaidToBeServedFromAnOriginThatIsDead() throws Exception {
+        rates.put("viewer_bytes:source=peer", 0.0);
+        dead.add("origin-0");
+        show();
+
+        assertThat(header()).isEqualTo("bad: No origin answers: only what boxes hold can play (and 1 more)");
     }
 
     @Test
@@ -367,7 +395,7 @@ class DashboardPageTest {
     private void show() throws Exception {
         ClusterSpec spec = cluster.build();
         History history = new History(spec, List.of(HOME));
-        for (int second = 1; second <= 3; second += 2) {
+        for (int second = 1; second <= (homeDies ? 5 : 3); second += 2) {
             Map<URI, ServerStatus> answers = new HashMap<>(Map.of(HOME, status("home|viewer|gateway", second, false)));
             for (Server server : spec.servers()) {
                 if (!dead.contains(server.name())) {
@@ -376,11 +404,14 @@ class DashboardPageTest {
                             server.metricsUri(),
                             status(
                                     server.role() == Role.SCHEDULER
-                                            ? "scheduler|directory"
+                                            ? "scheduler|directory|cap"
                                             : server.role().label(),
                                     second,
                                     leads));
                 }
+            }
+            if (second == 5) {
+                answers.remove(HOME);
             }
             history.add(second * 1_000L, second * 1_000_000_000L, answers);
             levels.putAll(changes);

@@ -63,6 +63,46 @@ class HistoryTest {
     }
 
     @Test
+    void whatItCountedAfterItsLastAnswerIsTakenFromAnotherScheduler() {
+        Sample heard = new Sample(
+                "scheduler_played_bytes_heard",
+                Map.of("scheduler", "scheduler-south-0", "started", "0.0", "source", "peer"),
+                340);
+        ServerStatus north = new ServerStatus(List.of(), List.of(heard));
+        round(1, Map.of(SOUTH, played(0, 300)));
+        Frame dead = round(3, Map.of(NORTH, north));
+        Frame back = round(5, Map.of(NORTH, north, SOUTH, played(4, 5)));
+
+        String total = "total_" + Played.BYTES + ".peer";
+        assertThat(dead.regions().get("south")).containsEntry(total, 340.0);
+        assertThat(back.all()).containsEntry(total, 345.0);
+    }
+
+    @Test
+    void theCapIsThatOfTheNewestDirectory() {
+        assertThat(round(1, Map.of(NORTH, cap(7, 1_000), SOUTH, cap(8, 10))).all())
+                .containsEntry("cap_bytes_per_second", 10.0);
+        assertThat(round(3, Map.of(NORTH, cap(9, 500), SOUTH, cap(8, 10))).all())
+                .containsEntry("cap_bytes_per_second", 500.0);
+    }
+
+    @Test
+    void whatAHomePlayedBeforeItFellSilentLeavesTheRatesOnlyWithTime() {
+        for (int second = 2; second <= 30; second += 2) {
+            Sample bytes = new Sample("viewer_bytes", Map.of("source", "central"), 90.0 * second);
+            round(second, Map.of(HOME, new ServerStatus(List.of(), List.of(bytes))));
+        }
+
+        assertThat(round(40, Map.of()).all())
+                .containsEntry("viewer_bytes.central", 60.0)
+                .containsEntry("homes_lost", 1.0);
+        assertThat(round(62, Map.of()).all())
+                .doesNotContainKey("viewer_bytes.central")
+                .containsEntry("homes_lost", 1.0);
+        assertThat(round(92, Map.of()).all()).containsEntry("homes_lost", 0.0);
+    }
+
+    @Test
     void aBurstLeavesTheRateOnceItIsOlderThanTheWindow() {
         round(1, Map.of(SOUTH, asks(0, 0)));
         for (int second = 3; second < 11; second += 2) {
@@ -107,6 +147,14 @@ class HistoryTest {
     private Frame round(int second, Map<URI, ServerStatus> answers) {
         history.add(second * 1_000L, second * 1_000_000_000L, answers);
         return history.after(0).frames().getLast();
+    }
+
+    private static ServerStatus cap(double version, double bytesPerS) {
+        return new ServerStatus(
+                List.of(),
+                List.of(
+                        new Sample("directory_version", Map.of(), version),
+                        new Sample("cap_bytes_per_second", Map.of(), bytesPerS)));
     }
 
     private static ServerStatus played(double startedS, double bytes) {
