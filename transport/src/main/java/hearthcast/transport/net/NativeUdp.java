@@ -35,8 +35,7 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
             socket.setSendBufferSize(DatagramSocket.BUFFER_BYTES);
             socket.setReusePort(shared);
             // A wide datagram that arrived in fragments would make its route look wide. And one that is never split
-            // needs no
-            // fragment id, which all threads draw from one table.
+            // needs no fragment id, which all threads draw from one table.
             socket.setIntOpt(IPPROTO_IP, IP_MTU_DISCOVER, PMTUDISC_DO);
             if (ipv6) {
                 socket.setIntOpt(IPPROTO_IPV6, IPV6_MTU_DISCOVER, PMTUDISC_DO);
