@@ -1,7 +1,5 @@
 # After a channel had skipped segments, the fallback stopped hls.js for good
 
-**Fixed for an encoder that skips ahead.** It is open where the encoder goes back a few numbers, or skips them while its publisher is restarted too.
-
 **Found by** a model tester of clients and publishing.
 
 **How it showed.** An encoder that numbers by the clock was away for two segments. The gateway then called `i22.ts` number 20, and the CDN 22. At the next redirect to the fallback, hls.js gave a fatal `media sequence mismatch`.
@@ -17,5 +15,7 @@ hls.js, Shaka Player and ffmpeg each played through 2 and 20 such gaps. ffmpeg d
 
 **Cost.** A player that does not know `EXT-X-GAP` gets a 404 for each skipped number. A package on demand whose gaps had tokens gets one new edition.
 
-**Left.** Numbers cannot go back, so an encoder that repeats a few leaves the gateway that many ahead. `anEncoderThatGoesBackAFewNumbers...` is expected to fail.
-By reading, the gateway's own numbering across editions leaves the same kind of offset.
+**An encoder that goes back (K35)** by less than a window left the gateway that many ahead, since numbers cannot go back. The same gaps now put it two windows ahead, so that the two share no number.
+`anEncoderThatGoesBackAFewNumbers...` was expected to fail, and passes. A later skip of the encoder's past those numbers brings them level again.
+
+**Left.** No gaps are added for a restart from 0 or 1 within a channel's first window, for a takeover by another encoder, or where it would take over 31. Those are common without any fallback, and players that do not know gaps would pay for them.

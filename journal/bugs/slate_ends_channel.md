@@ -1,6 +1,6 @@
 # A slate under the top playlist's URL ended the channel
 
-**Fixed by an undo,** so `ladder_to_lone_playlist_freezes` is open again.
+**Fixed by an undo,** so `ladder_to_lone_playlist_freezes` was open again, until [a second fix](ladder_to_lone_playlist_stands_still.md).
 
 **Found by** a model tester of the fixes.
 

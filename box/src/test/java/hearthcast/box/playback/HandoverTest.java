@@ -399,6 +399,37 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    void aRungThatIsAddedAcrossARestartCountsAsTheOthersDo() throws Exception {
+        encoder.ladder(LOW);
+        onAir(encoder, "top.m3u8", 6);
+        encoder.restart("b", 12);
+        encode(0, LOW);
+        running.clear();
+
+        publisher(encoder("c", 1), "top.m3u8", false);
+        pass(SEGMENT_MS);
+
+        assertThat(window(current(), LOW).lastEntry().getValue()).isEqualTo(new Seen(2, "c 300 0"));
+        assertThat(window(current(), HIGH).lastEntry().getValue()).isEqualTo(new Seen(2, "c 900 0"));
+    }
+
+    @Test
+    void numbersThatAnEncoderSkipsWhileItsPublisherRestartsStayItsOwn() throws Exception {
+        onAir(encoder, "top.m3u8", 6);
+        running.clear();
+        pass(4 * SEGMENT_MS);
+        encoder.window = 1;
+        encoder.segment(9, HIGH, LOW);
+
+        publisher(encoder, "top.m3u8", false);
+        pass(STEP_MS);
+        encode(10, HIGH, LOW);
+
+        assertThat(index(current()).playlists().get("900.m3u8"))
+                .containsSubsequence("MEDIA-SEQUENCE:10\n", "900-10.m4s");
+    }
+
+    @Test
     void aLongPastIsKeptWhileItMayYetComeBack() throws Exception {
         encoder.window = 100;
         LiveChannel channel = onAir(encoder, "top.m3u8", 40);

@@ -149,7 +149,6 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "old segments are kept only if one was missed", withExceptions = AssertionError.class)
     void anUndatedPlaylistKeepsASegmentInCommonThroughAStallOfOneWindow() throws Exception {
         cdn.script = ask -> plain(ask, 0);
         start("/v.m3u8");
@@ -231,7 +230,6 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
-    @ExpectedToFail(value = "numbers cannot go back to the fallback's", withExceptions = AssertionError.class)
     void anEncoderThatGoesBackAFewNumbersSharesNoneWithItsFallbackForAnotherFile() throws Exception {
         LongFunction<String> again = n -> "t-" + n + ".ts";
         cdn.script = ask -> !ask.name().equals("v.m3u8")

@@ -20,7 +20,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An encoder's folder, names and kind of playlist change under its publisher. */
 class LiveChangesTest extends ChannelStage {
@@ -194,7 +193,6 @@ class LiveChangesTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(value = "it cannot be told from a slate", withExceptions = AssertionError.class)
     void aTopPlaylistThatBecomesAMediaPlaylistIsFollowedOnceItsVariantsHaveStopped() throws Exception {
         start(encoder, "top.m3u8", false);
         encode(0, HIGH, LOW);
@@ -210,7 +208,28 @@ class LiveChangesTest extends ChannelStage {
                     .containsAnyOf("900.m3u8", segment < 6 ? "900.m3u8" : "500-" + segment + ".m4s");
         }
 
+        awaitText("top.m3u8", "500-11.m4s");
         assertThat(text("top.m3u8")).contains("500-11.m4s");
+    }
+
+    @Test
+    void anEncoderThatRestartsWithOneRenditionIsFollowedAfterAMinuteAndBackAgain() throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 100; segment++) {
+            if (segment % 50 < 10) {
+                encoder.ladder(HIGH, LOW);
+                encoder.segment(segment, HIGH, LOW);
+            } else {
+                encoder.segment(segment, 500);
+                encoder.write("top.m3u8", Files.readString(encoder.folder.resolve("500.m3u8")));
+            }
+            pass(ScriptedEncoder.SEGMENT_MS);
+        }
+
+        awaitText("top.m3u8", "500-99.m4s");
+        assertThat(text("top.m3u8")).contains("500-99.m4s");
+        assertThat(text("900.m3u8")).contains("900-59.m4s");
+        assertThat(track(4)).containsValues("a 500 49", "a 500 99");
     }
 
     @Test

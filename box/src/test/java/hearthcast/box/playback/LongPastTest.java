@@ -118,6 +118,60 @@ class LongPastTest extends ChannelStage {
         assertThat(cluster.get("tv/s40.ts").statusCode()).isEqualTo(404);
     }
 
+    @Test
+    void aPromisedNameNeverGivesTheNextRunsBytes() throws Exception {
+        encoder.window = 200;
+        for (int n = 170; n < 200; n++) {
+            encoder.segment(n, HIGH);
+        }
+        start(encoder, "900.m3u8", false);
+        pass(STEP_MS);
+
+        encoder.restart("b", 400);
+        encode(0, HIGH);
+
+        assertThat(cluster.get("tv/900-0.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, true, false", "40, true, true", "400, true, false", "400, false, false"})
+    void nothingOfAnEventIsLeftOutAfterAnOutage(int missed, boolean encoderRestarts, boolean publisherRestarts)
+            throws Exception {
+        made = 4;
+        replacePublisher(false);
+        pass(STEP_MS);
+
+        run = encoderRestarts ? "t" : "s";
+        made = missed;
+        nowMs += (missed + 1L) * SEGMENT_MS;
+        if (publisherRestarts) {
+            replacePublisher(false);
+        }
+        pass(SEGMENT_MS);
+
+        assertThat(cluster.text("tv/v.m3u8").lines())
+                .contains("s0.ts")
+                .containsAll(IntStream.range(0, missed)
+                        .mapToObj(n -> run + n + ".ts")
+                        .toList());
+    }
+
+    @Test
+    void norOfAnMpdWhoseEncoderRestartedMeanwhile() throws Exception {
+        encoder.window = 100;
+        start(encoder, "top.mpd", false);
+        encode(0, HIGH);
+
+        encoder.restart("b", 4);
+        for (int n = 0; n < 40; n++) {
+            encoder.segment(n, HIGH);
+        }
+        nowMs += 41L * SEGMENT_MS;
+        pass(SEGMENT_MS);
+
+        assertThat(track(2)).containsValues("b 900 0", "b 900 39");
+    }
+
     /** The MPD lists only the newest four. */
     @ParameterizedTest
     @ValueSource(ints = {20, 100})

@@ -79,6 +79,48 @@ class RerunTest extends ChannelStage {
         assertThat(cluster.current("tv").id() != recording.id()).isEqualTo(isReplaced);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.m3u8 top.mpd"})
+    void theNextEventGetsNothingFromManifestsThatItsEncoderHasYetToWriteOver(String manifests) throws Exception {
+        record(manifests, 3);
+        String mpd = Files.readString(encoder.folder.resolve("top.mpd"));
+        start(encoder, manifests, false);
+        pass(2_000);
+
+        encoder.restart("b", 60);
+        encoder.segment(0, HIGH);
+        encoder.write("top.mpd", mpd);
+        pass(500);
+        encode(0, HIGH, LOW);
+        encode(1, HIGH, LOW);
+
+        assertThat(cluster.text("tv/300.m3u8")).contains("300-1.m4s").doesNotContain("DISCONTINUITY", "300-2.m4s");
+        assertThat(cluster.stored
+                        .tailMap(SegmentKey.of(1, TrackLayout.FIRST_MEDIA_TRACK, 0))
+                        .values())
+                .hasSize(4)
+                .allSatisfy(bytes -> assertThat(bytes).asString().startsWith("b "));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {STEP_MS, UNTIL_ENDED_MS})
+    void anEventInWhichARungDiedEndsWholeUnderALaterPublisher(long firstLivesMs) throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 10; segment++) {
+            encode(segment, segment < 5 ? new int[] {HIGH, LOW} : new int[] {HIGH});
+        }
+        encoder.end(HIGH);
+        pass(firstLivesMs);
+        running.clear();
+
+        LiveChannel again = start(encoder, "top.m3u8", false);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(states.get(again)).isEqualTo(State.ENDED);
+        assertThat(cluster.text("tv/900.m3u8")).contains("ENDLIST");
+        assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
+    }
+
     @Test
     void aSegmentThatWasAGapDoesNotMakeItAnotherEvent() throws Exception {
         encoder.segment(0, HIGH, LOW);

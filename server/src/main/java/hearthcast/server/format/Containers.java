@@ -147,7 +147,12 @@ public final class Containers {
 
     /** How far two such timestamps are apart, though one may have wrapped. */
     public static long apartMs(long oneMs, long otherMs) {
-        return Math.min(Math.floorMod(oneMs - otherMs, WRAP_MS), Math.floorMod(otherMs - oneMs, WRAP_MS));
+        return Math.abs(sinceMs(oneMs, otherMs));
+    }
+
+    /** The same, but below 0 if the second comes first. */
+    public static long sinceMs(long earlierMs, long laterMs) {
+        return Math.floorMod(laterMs - earlierMs + WRAP_MS / 2, WRAP_MS) - WRAP_MS / 2;
     }
 
     static boolean isContainer(byte[] head) {

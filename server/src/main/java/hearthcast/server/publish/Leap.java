@@ -2,9 +2,7 @@ package hearthcast.server.publish;
 
 import hearthcast.client.hls.TitleIndex;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,26 +22,18 @@ final class Leap {
     /** It is as long again for each such time since the last known index. Segments of half a second use 86,400 numbers in it. */
     private static final Duration COVERS = Duration.ofHours(12);
 
-    /**
-     * hls.js places a playlist of sound by its dates if it has had none of its segments, so an encoder that writes none is
-     * given some. Only for so long, since they are added up from rounded durations, and drift apart.
-     */
-    static final Duration DATED_FOR = Duration.ofMinutes(5);
-
     /** An index or an encoder may catch one rendition this many segments ahead of another. */
     private static final int APART = 2;
 
     /** A playlist's first segment after the leap. {@code number} is the encoder's. */
-    record Landing(long number, long sequence, long discontinuities, Instant date) {}
+    record Landing(long number, long sequence, long discontinuities) {}
 
-    private final InstantSource calendar;
     private final int lengths;
     private final boolean isWindowLost;
     private @Nullable Landing first;
 
     /** @param from the last index that is known, which may come from a disk of any age */
     Leap(InstantSource calendar, TitleIndex from, boolean isWindowLost) {
-        this.calendar = calendar;
         this.lengths = 1 + (int) (Math.max(0, ageMs(from, calendar)) / COVERS.toMillis());
         this.isWindowLost = isWindowLost;
     }
@@ -64,20 +54,12 @@ final class Leap {
     }
 
     /** Playlists that were numbered alike land alike, so that players can still switch between them. */
-    synchronized Landing land(long lastSequence, long lastDiscontinuities, long number, int durationMs) {
-        Landing own = new Landing(
-                number,
-                lastSequence + (long) lengths * SEGMENTS,
-                lastDiscontinuities + breaks(),
-                calendar.instant().truncatedTo(ChronoUnit.MILLIS).minusMillis(durationMs));
+    synchronized Landing land(long lastSequence, long lastDiscontinuities, long number) {
+        Landing own = new Landing(number, lastSequence + (long) lengths * SEGMENTS, lastDiscontinuities + breaks());
         first = first == null ? own : first;
         long ahead = number - first.number;
         return Math.abs(ahead) > APART || Math.abs(own.sequence - first.sequence) > APART
                 ? own
-                : new Landing(
-                        number,
-                        first.sequence + ahead,
-                        first.discontinuities,
-                        first.date.plusMillis(ahead * durationMs));
+                : new Landing(number, first.sequence + ahead, first.discontinuities);
     }
 }

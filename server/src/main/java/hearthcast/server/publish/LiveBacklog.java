@@ -9,21 +9,16 @@ final class LiveBacklog {
     static final long KEPT_MS = 40_000;
 
     /** An encoder that was started a little before its publisher loses nothing. */
-    private static final long MOST_AT_START_MS = 60_000;
+    static final long MOST_AT_START_MS = 60_000;
 
     /** Nor does an outage that players may sit out. */
-    private static final long MOST_MS = 600_000;
+    static final long MOST_MS = 600_000;
 
     private LiveBacklog() {}
 
-    /** @param starting whether nothing of this run has been published */
-    static boolean isTooLong(long backlogMs, boolean starting) {
-        return backlogMs > (starting ? MOST_AT_START_MS : MOST_MS);
-    }
-
     /** How many of the first of these are left out. */
-    static int stale(List<Segment> waiting, boolean starting) {
-        if (!isTooLong(waiting.stream().mapToLong(Segment::durationMs).sum(), starting)) {
+    static int stale(List<Segment> waiting, long mostMs) {
+        if (waiting.stream().mapToLong(Segment::durationMs).sum() <= mostMs) {
             return 0;
         }
         int stale = waiting.size();

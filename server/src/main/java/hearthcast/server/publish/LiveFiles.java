@@ -336,6 +336,11 @@ final class LiveFiles {
         return register(reference, placed, content);
     }
 
+    /** Players have been promised a content under this name, so any other needs a version. */
+    synchronized void spend(Reference promised) {
+        spent.add(promised.path(), 0);
+    }
+
     synchronized void fillEarlier(int track, int sequence) {
         if (useEarlier(track, sequence)) {
             send(track, sequence, 0, FILLER);

@@ -160,6 +160,7 @@ final class LiveHistory {
 
     /** A restarted encoder writes other pictures under the old names. */
     void giveUp() {
+        owed.stream().flatMap(one -> Stream.ofNullable(one.segment.reference())).forEach(title.files::spend);
         owed.clear();
         tellOwed();
     }

@@ -40,6 +40,7 @@ final class LiveHls implements LiveManifest {
     private final LiveRounds<Watched, Optional<Top>> topRounds = new LiveRounds<>();
     private final LiveRounds<LivePlaylist, Boolean> rounds = new LiveRounds<>();
     private final Variants variants = new Variants();
+    private final StandIn standIn = new StandIn();
     private final Watched top;
     private final boolean sharesTracks;
 
@@ -52,6 +53,10 @@ final class LiveHls implements LiveManifest {
     private @Nullable Adoption adoption;
     private Map<String, String> adopted = Map.of();
     private String offered = "";
+    /** That of the last media playlist under the top's name, which the next takes over. */
+    private int loneTrack = Track.NONE;
+
+    private long openedMs;
     private long refreshedMs;
     private long ladderSinceMs = Long.MAX_VALUE;
     private long topDueMs = Long.MIN_VALUE;
@@ -68,24 +73,53 @@ final class LiveHls implements LiveManifest {
     public boolean refresh(boolean takes, long nowMs) {
         refreshedMs = nowMs;
         followIntoLadder(nowMs);
+        followOutOfLadder(nowMs);
         List<LivePlaylist> earlier = List.copyOf(media.values());
-        boolean relisted = (multivariant != null || media.isEmpty()) && refreshTop(nowMs);
-        Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
+        boolean relisted = !media.containsKey(top.file().path()) && refreshTop(nowMs);
         // A new playlist may come of a restart, so the others go first and it follows their numbering.
         boolean joins = relisted && !earlier.isEmpty() && !earlier.containsAll(listed);
         if (joins) {
             earlier.forEach(LivePlaylist::hurry);
         }
-        Collection<LivePlaylist> due = media.values();
-        Predicate<LivePlaylist> refresh =
-                one -> (!joins || earlier.contains(one)) && one.refresh(imports, takes, nowMs);
-        boolean isLocal = due.stream().noneMatch(LivePlaylist::isFetched);
-        if (isLocal) {
-            return due.stream().filter(refresh).count() > 0 || relisted;
+        if (earlier.isEmpty()) {
+            openedMs = nowMs;
+            relisted |= refreshMedia(_ -> true, _ -> false, nowMs);
         }
-        rounds.retain(due);
-        due.forEach(one -> rounds.start(one, () -> refresh.test(one)));
-        return rounds.await(due.size() == 1, nowMs).contains(true) || relisted;
+        if (tracks().stream().anyMatch(LiveTrack::isSound)) {
+            title.needsDates = standings().noneMatch(Standing::isDated);
+        }
+        List<LivePlaylist> waiting = waiting(nowMs);
+        return refreshMedia(one -> !joins || earlier.contains(one), one -> takes && !waiting.contains(one), nowMs)
+                || relisted;
+    }
+
+    private boolean refreshMedia(Predicate<LivePlaylist> isDue, Predicate<LivePlaylist> takes, long nowMs) {
+        Map<String, String> imports = multivariant == null ? Map.of() : multivariant.variables();
+        Collection<LivePlaylist> all = media.values();
+        Predicate<LivePlaylist> refresh = one -> isDue.test(one) && one.refresh(imports, takes.test(one), nowMs);
+        if (all.stream().noneMatch(LivePlaylist::isFetched)) {
+            return all.stream().filter(refresh).count() > 0;
+        }
+        rounds.retain(all);
+        all.forEach(one -> rounds.start(one, () -> refresh.test(one)));
+        return rounds.await(all.size() == 1, nowMs).contains(true);
+    }
+
+    /**
+     * Those that are not to begin yet. One that is found finished while others run may be the last event's, which the encoder has yet
+     * to write over. One that another publisher did not have follows the numbering of those that it had.
+     */
+    private List<LivePlaylist> waiting(long nowMs) {
+        List<LivePlaylist> fresh =
+                listed.stream().filter(one -> !one.hasSegments()).toList();
+        boolean follows = fresh.size() < listed.size()
+                && tracks().stream().allMatch(track -> track.run().isEmpty())
+                && nowMs - openedMs < silenceMs();
+        return fresh.isEmpty() || isEnded()
+                ? List.of()
+                : fresh.stream()
+                        .filter(one -> follows || one.standing().mayBeLeftOver())
+                        .toList();
     }
 
     @Override
@@ -155,20 +189,22 @@ final class LiveHls implements LiveManifest {
     /** A playlist that fell silent while a rung went on to its end is not waited for. One that outlived that rung may return. */
     @Override
     public boolean isEnded() {
-        long endMs = listed.stream()
-                .filter(this::isVariant)
+        List<Standing> ends = listed.stream()
+                .filter(one -> one.standing().isEnded() && isVariant(one))
                 .map(LivePlaylist::standing)
-                .filter(Standing::isEnded)
-                .mapToLong(Standing::sightedMs)
-                .max()
-                .orElse(NEVER);
+                .toList();
         List<Standing> running = standings().filter(Standing::isRunning).toList();
         return !running.isEmpty()
                 && running.stream()
-                        .allMatch(one -> one.isEnded()
-                                || (endMs != NEVER
-                                        && one.sightedMs() <= endMs + segmentMs() / 2
-                                        && one.sightedMs() < refreshedMs - (long) SILENT_SEGMENTS * segmentMs()));
+                        .allMatch(one -> one.isEnded() || ends.stream().anyMatch(end -> diedBefore(one, end)));
+    }
+
+    /** Of what happened before this publisher began, only the numbers tell. */
+    private boolean diedBefore(Standing one, Standing end) {
+        return Math.max(one.sightedMs(), openedMs) < refreshedMs - silenceMs()
+                && (end.sightedMs() == NEVER
+                        ? one.sightedMs() == NEVER && one.newest() <= end.newest()
+                        : one.sightedMs() <= end.sightedMs() + segmentMs() / 2);
     }
 
     @Override
@@ -178,6 +214,10 @@ final class LiveHls implements LiveManifest {
                 .mapToInt(one -> one.standing().segmentMs())
                 .max()
                 .orElse(0);
+    }
+
+    private long silenceMs() {
+        return (long) SILENT_SEGMENTS * segmentMs();
     }
 
     private Stream<Standing> standings() {
@@ -200,7 +240,9 @@ final class LiveHls implements LiveManifest {
                 offered = multivariant.without(this::isUnplayable).text();
             }
         }
-        if (multivariant != null || (media.isEmpty() && !offered.isEmpty())) {
+        LivePlaylist lone = media.get(top.file().path());
+        boolean playsAlone = lone != null && lone.hasSegments() && lone.track().track() < listedTracks;
+        if (multivariant != null || (!playsAlone && !offered.isEmpty())) {
             texts.put(top.file().path(), offered);
         }
         return texts;
@@ -220,12 +262,26 @@ final class LiveHls implements LiveManifest {
     private void followIntoLadder(long nowMs) {
         LivePlaylist lone = multivariant == null ? media.get(top.file().path()) : null;
         ladderSinceMs = lone != null && lone.listsPlaylists() ? Math.min(ladderSinceMs, nowMs) : Long.MAX_VALUE;
-        if (lone != null && ladderSinceMs <= nowMs - (long) SILENT_SEGMENTS * segmentMs() && !rounds.isRunning(lone)) {
+        if (lone != null && ladderSinceMs <= nowMs - silenceMs() && !rounds.isRunning(lone)) {
             title.notices.accept(lone.path() + " now lists playlists; players will have to load it again");
             offered = lone.hasSegments() ? lone.render(false, segmentMs()) : "";
-            media.clear();
+            media.remove(lone.path());
+            loneTrack = lone.track().track();
             listed = List.of();
             topDueMs = Long.MIN_VALUE;
+        }
+    }
+
+    /** The variants stay for the players that are on them, in case they return. */
+    private void followOutOfLadder(long nowMs) {
+        if (multivariant != null
+                && !topRounds.isRunning(top)
+                && top.problem() != null
+                && standIn.hasTakenOver(Math.max(sightedMs(), openedMs), silenceMs(), nowMs)) {
+            title.notices.accept(top.file().path() + " now lists segments; players will have to load it again");
+            multivariant = null;
+            adopted = Map.of();
+            listed = List.of(follow(top.file(), null));
         }
     }
 
@@ -237,7 +293,8 @@ final class LiveHls implements LiveManifest {
         Playlist before = multivariant;
         Supplier<Optional<Top>> poll = () -> Optional.ofNullable(top.poll(
                 nowMs,
-                content -> readTop(PlaylistReader.read(title.source, top.file(), content, Map.of()), before != null)));
+                content -> readTop(
+                        PlaylistReader.read(title.source, top.file(), content, Map.of()), before != null, nowMs)));
         List<Optional<Top>> polled;
         if (before == null || !top.isFetched()) {
             polled = List.of(poll.get());
@@ -259,7 +316,8 @@ final class LiveHls implements LiveManifest {
                 && (!top.isFetched() || before == null || !before.text().equals(read.text()));
     }
 
-    private Top readTop(Playlist read, boolean hadVariants) {
+    private Top readTop(Playlist read, boolean hadVariants, long nowMs) {
+        standIn.onRead(read, nowMs);
         if (!read.isMultivariant()) {
             if (hadVariants || !(read.has("EXTINF") || read.has("EXT-X-TARGETDURATION"))) {
                 throw PackageFiles.bad("", read.path() + " lists no variants", null);
@@ -306,6 +364,8 @@ final class LiveHls implements LiveManifest {
                     new LivePlaylist(title, listing == null ? top : new Watched(title, file), this::isInUse);
             if (adoption != null && adopted.containsKey(path)) {
                 fresh.adopt(Objects.requireNonNull(adopted.get(path)), adoption);
+            } else if (listing == null && loneTrack != Track.NONE) {
+                fresh.track().adopt(loneTrack, title.files.nextSequence(loneTrack) - 1);
             }
             if (!sharesTracks && fresh.track().track() == Track.NONE) {
                 fresh.track().claimTrack();

@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.LiveTrack.Ready;
@@ -35,6 +36,7 @@ final class LivePlaylist {
      *
      * @param isRunning whether it has had a segment; until any is to be taken, a listed one counts
      * @param isWell otherwise the top playlist may have a better URL for it
+     * @param mayBeLeftOver whether it has ended, and does not say that it never changes
      * @param continuesAdopted whether this encoder wrote the last segment that players got from another publisher
      */
     record Standing(
@@ -42,9 +44,12 @@ final class LivePlaylist {
             boolean isRunning,
             boolean isWell,
             boolean isEnded,
+            boolean mayBeLeftOver,
+            boolean isDated,
             boolean hasUntaken,
             boolean continuesAdopted,
             int segmentMs,
+            long newest,
             long sightedMs,
             @Nullable RuntimeException problem) {}
 
@@ -52,6 +57,8 @@ final class LivePlaylist {
     private static final int MOST_LAG = 4;
 
     private static final long SEEK_EVERY_MS = 100;
+    /** Within the time for which a gateway holds a request. */
+    private static final long SHOW_PAST_MS = 4000;
 
     /** A duration of more than so many usual ones comes from a jump of the encoder's clock, or is a slate. */
     private static final int LONGEST_FACTOR = 4;
@@ -84,6 +91,7 @@ final class LivePlaylist {
     private long first;
     private int segmentMs;
     private boolean ended;
+    private boolean isDated;
     private long listedMs;
     private Course course = Course.CONTINUES;
     private long behindSinceMs = Long.MAX_VALUE;
@@ -100,6 +108,7 @@ final class LivePlaylist {
     private boolean isTaking;
     private boolean shown;
     private long shownMs;
+    private long takenMs;
     private boolean toldOfLinks;
 
     /** The highest number that has been listed in this run. */
@@ -244,10 +253,13 @@ final class LivePlaylist {
                 isRunning,
                 isRunning && file.problem() == null && !track.isDenied() && !file.isStalled(nowMs),
                 ended,
+                ended && !isOfType("VOD"),
+                isDated,
                 !listed.isEmpty()
                         && (course == Course.RESTARTED || next < first + listed.size() || window.showsPromises()),
                 continuesAdopted,
                 segmentMs,
+                newestListed,
                 sightedMs,
                 file.problem());
     }
@@ -262,6 +274,7 @@ final class LivePlaylist {
         segmentMs = (int) Math.min(
                 listed.stream().mapToInt(Segment::durationMs).max().orElse(0), (long) LONGEST_FACTOR * usualMs(listed));
         ended = read.isEnded();
+        isDated = read.has("EXT-X-PROGRAM-DATE-TIME");
         moved |= file.hasMoved();
         paused |= file.isStalled(nowMs);
         course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
@@ -293,6 +306,11 @@ final class LivePlaylist {
     /** For a while after a restart, another mirror may list last segments of the run before that this one never did. */
     private boolean seeksOldRun(long nowMs) {
         return title.hasMirrors && isTaking && restartSeenMs <= nowMs && nowMs - restartSeenMs < segmentMs;
+    }
+
+    private boolean isOfType(String type) {
+        PlaylistLine stated = latest == null ? null : latest.find("EXT-X-PLAYLIST-TYPE");
+        return stated != null && stated.value().equals(type);
     }
 
     private boolean isBehind() {
@@ -339,7 +357,8 @@ final class LivePlaylist {
         from = restarted ? Math.clamp(resumeAt, from, first + listed.size()) : from;
         int stale = ended
                 ? 0
-                : LiveBacklog.stale(listed.subList((int) (from - first), listed.size()), restarted || next < 0);
+                : LiveBacklog.stale(
+                        listed.subList((int) (from - first), listed.size()), mostBacklogMs(restarted, nowMs));
         from += stale;
         restarted |= stale > 0 && next >= 0;
         List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), nowMs);
@@ -349,7 +368,7 @@ final class LivePlaylist {
         } else if (ready.isEmpty()) {
             history.fill(first, listed, nowMs);
             // An index is dear, so what is filled in usually waits for the one that the next segment brings.
-            shown &= !window.hasUnshown() || (history.owes() && nowMs - shownMs < 2L * segmentMs);
+            shown &= !window.hasUnshown() || (history.owes() && nowMs - shownMs < SHOW_PAST_MS);
         }
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
@@ -381,7 +400,7 @@ final class LivePlaylist {
             }
             title.seams.onSeam(path(), seam, new LiveSeams.Skip(past.next(), from), window.discontinuities(), nowMs);
             if (!taken.isEmpty()) {
-                taken.getLast().date = window.newestDate();
+                taken.getLast().date = isDated ? window.newestDate() : null;
                 title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
             }
         }
@@ -398,7 +417,17 @@ final class LivePlaylist {
         paused &= ready.isEmpty();
         shown = true;
         shownMs = nowMs;
+        takenMs = ready.isEmpty() ? takenMs : nowMs;
         return hasNews;
+    }
+
+    private long mostBacklogMs(boolean restarted, long nowMs) {
+        long mostMs = isOfType("EVENT") ? Long.MAX_VALUE : LiveBacklog.MOST_MS;
+        if (restarted && !adopted) {
+            // A new run or session may list pictures again that players have had.
+            return Math.min(mostMs, LiveBacklog.MOST_AT_START_MS + nowMs - takenMs);
+        }
+        return restarted || next >= 0 ? mostMs : LiveBacklog.MOST_AT_START_MS;
     }
 
     /** Another publisher's players have seen this encoder's older segments, as pictures of their own. */

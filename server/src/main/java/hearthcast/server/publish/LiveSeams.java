@@ -36,6 +36,10 @@ final class LiveSeams {
     private long mostSinceMs;
     private long mostDiscontinuities;
     private Skip mostSkip = new Skip(0, 0);
+    /** The last {@link #clearance}, and the count of discontinuities that it was for. */
+    private long clearance;
+
+    private long clearedAt = -1;
 
     /**
      * A playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
@@ -61,6 +65,19 @@ final class LiveSeams {
         mostDiscontinuities = count > most ? discontinuities : mostDiscontinuities;
         mostSkip = count > most ? skip : mostSkip;
         most = Math.max(most, count);
+    }
+
+    /**
+     * How far a new run's numbers are to be ahead of the encoder's, if they would be so far. The first playlist decides for all.
+     *
+     * @param length that of its window
+     */
+    synchronized long clearance(long discontinuities, long ahead, int length) {
+        if (discontinuities != clearedAt) {
+            clearedAt = discontinuities;
+            clearance = ahead < length ? 2L * length : 0;
+        }
+        return clearance;
     }
 
     synchronized void onTaken(String path, Edge edge) {

@@ -146,7 +146,9 @@ final class LiveSource {
         }
         boolean changed = false;
         for (LiveManifest manifest : manifests.values()) {
-            changed |= manifest.refresh(takes, nowMs);
+            // It may be the last event's, which the encoder has yet to write over.
+            boolean mayBeLeftOver = manifest.isEnded() && !manifest.isReady(true) && !hasEnded();
+            changed |= manifest.refresh(takes && !mayBeLeftOver, nowMs);
         }
         return changed;
     }
@@ -165,6 +167,9 @@ final class LiveSource {
                 manifest.adopt(adopted);
             }
             manifests.put(top, manifest);
+            if (tops.size() > 1) {
+                manifest.refresh(false, nowMs);
+            }
         }
     }
 }

@@ -205,7 +205,8 @@ final class LiveTimeline {
     void skipBacklog(Mpd mpd, long nowMs) {
         long edgeMs = shiftMs + (edge.isClocked() ? edge.elapsedMs() : edge.listedMs(nowMs));
         long takenMs = Math.max(Math.max(reachedMs, floorMs), shiftMs);
-        if (!edge.isOver(mpd, nowMs) && LiveBacklog.isTooLong(edgeMs - takenMs, reachedMs == NO_TIME)) {
+        long mostMs = players.periods().isEmpty() ? LiveBacklog.MOST_AT_START_MS : LiveBacklog.MOST_MS;
+        if (!edge.isOver(mpd, nowMs) && edgeMs - takenMs > mostMs) {
             floorMs = edgeMs - LiveBacklog.KEPT_MS;
             sources.values().forEach(source -> source.floorMs = floorMs);
         }

@@ -40,6 +40,7 @@ final class LiveTitle {
     final PackageFiles source;
     final LiveFiles files = new LiveFiles();
     final LiveTimestamps timestamps;
+    final LiveDates dates;
     final LiveSeams seams = new LiveSeams();
     final Consumer<String> notices;
     final InstantSource calendar;
@@ -49,6 +50,8 @@ final class LiveTitle {
 
     /** Whether its source has given an older playlist between two newer ones. */
     volatile boolean hasMirrors;
+    /** Whether it has playlists of sound beside its pictures, and the encoder dates none. */
+    volatile boolean needsDates;
 
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Place, Long> offsetsOfRungs = new HashMap<>();
@@ -67,6 +70,7 @@ final class LiveTitle {
 
     LiveTitle(PackageFiles source, InstantSource calendar, Consumer<String> notices) {
         this.calendar = calendar;
+        this.dates = new LiveDates(calendar);
         this.source = source;
         this.timestamps = new LiveTimestamps(source);
         this.notices = notices;

@@ -79,7 +79,7 @@ final class LiveTrack {
 
         private @Nullable Stat checked;
         private boolean rechecked;
-        private final OptionalLong timestampMs;
+        final OptionalLong timestampMs;
         private final Optional<Framing> framing;
 
         private Taken(
@@ -522,7 +522,7 @@ final class LiveTrack {
                 title.notices.accept(file.shown() + " never came; players will see a gap");
             }
         }
-        if (ready.content == null || grade == null || hasTimeline) {
+        if (ready.content == null || (grade == null && !isSound) || hasTimeline) {
             return new Taken(ready, sequence, placed, OptionalLong.empty(), Optional.empty());
         }
         byte[] content = ready.content.bytes();

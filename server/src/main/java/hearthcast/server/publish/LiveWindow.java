@@ -10,7 +10,10 @@ import hearthcast.server.publish.LiveHistory.Promises;
 import hearthcast.server.publish.LiveTrack.Taken;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Rendition.Segment;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,8 +21,10 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -57,6 +62,13 @@ final class LiveWindow {
 
     /** Outages that follow each other lengthen the window by no more segments than this. */
     private static final int MOST_HELD = 128;
+
+    /** A date nearly doubles what a segment takes in an index, so beyond so many in a window only some are shown. */
+    private static final int ALL_DATED = 256;
+
+    private static final int DATED_EVERY = 16;
+    private static final DateTimeFormatter WRITTEN =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
     /** A line with its final URI, and the bytes behind that. */
     record Listed(PlaylistLine line, @Nullable Placed placed) {
@@ -157,7 +169,10 @@ final class LiveWindow {
     /** The one that the next run takes. */
     private @Nullable Leap leap;
 
-    private Instant datedUntil = Instant.MIN;
+    private boolean hasTaken;
+    private boolean hasLeapt;
+    /** Where the newest segment ends, if a publisher has dated it. */
+    private @Nullable Instant nextDate;
 
     LiveWindow(LiveTitle title) {
         this.title = title;
@@ -280,6 +295,7 @@ final class LiveWindow {
         Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
         Reading reading = new Reading(source, placedTags, fresh, last, restarted, added);
         reading.owed = owed;
+        taken.forEach(one -> reading.timestamps.put(one.number, one.timestampMs));
         upTo(source, until - first).forEach(reading::add);
         if (reading.entries.isEmpty() && last != null) {
             return Seam.NONE;
@@ -292,9 +308,16 @@ final class LiveWindow {
         // As many stay as the encoder still lists before this run, or as fill the window that players had.
         long wanted = Math.max(runStart - first, (long) length - reading.entries.size());
         int room = keepsAll ? older.size() : Math.clamp(wanted, 0, older.size());
-        if (restarted) {
-            long segments = Math.max(LEAST_HELD, HELD_S / Math.max(1, targetDurationS));
-            heldUntil = !reading.jumps && crowdsOut(reading.entries, runLength) ? until + segments : Long.MIN_VALUE;
+        // Players of an undated playlist find their place by a segment that they have had, so an outage must not push
+        // out all.
+        boolean crowdsOut = restarted
+                ? taken.size() > Math.max(1, runLength - LEAST_HELD)
+                : runLength > LEAST_HELD && taken.size() >= LEAST_HELD && first >= run.getLast().sourceSequence;
+        if (crowdsOut && !reading.jumps && !reading.isDated) {
+            heldUntil = until + Math.max(LEAST_HELD, HELD_S / Math.max(1, targetDurationS));
+            spliced = true;
+        } else if (restarted) {
+            heldUntil = Long.MIN_VALUE;
         }
         if (until <= heldUntil) {
             long head = reading.entries.getFirst().sequence;
@@ -305,6 +328,7 @@ final class LiveWindow {
         }
         length = reading.jumps ? 0 : length;
         run = reading.entries;
+        hasTaken |= !run.isEmpty();
         leap = run.isEmpty() ? leap : null;
         spliced |= reading.seam == Seam.MARKED;
         spliced |= !run.isEmpty() && (reading.hasSkipped || (last == null && addedDiscontinuities != 0));
@@ -316,22 +340,12 @@ final class LiveWindow {
     }
 
     /**
-     * Whether a new run would push the last one out before players have reloaded, as after an outage through which the encoder
-     * ran. hls.js places a playlist of sound by its dates, or by a segment that it had before. With neither it stops for good.
-     */
-    private static boolean crowdsOut(List<Entry> next, int lastLength) {
-        return next.size() > Math.max(1, lastLength - LEAST_HELD)
-                && next.stream()
-                        .flatMap(entry -> entry.lines.stream())
-                        .noneMatch(line -> line.tag().equals(DATE));
-    }
-
-    /**
-     * Gaps that take no time, for the few numbers that an encoder has skipped. A fallback has the encoder's numbers, and hls.js
-     * stops for good if its window has one of them for another file than the gateway's had.
+     * Gaps that take no time, up to the players' number of a run's first segment. A fallback has the encoder's numbers, and hls.js
+     * stops for good if its window has one of them for another file than the gateway's had. So the few that an encoder has skipped
+     * are filled, and one that has gone back a few is left a whole window behind.
      */
     private static List<Entry> fillersAfter(Entry last, long next) {
-        if (last.sequence != last.sourceSequence || next - last.sequence > MOST_FILLED) {
+        if (next - last.sequence > MOST_FILLED) {
             return List.of();
         }
         return LongStream.range(last.sequence + 1, next)
@@ -418,6 +432,9 @@ final class LiveWindow {
         carried = reading.entries;
         asWritten = reading.all;
         length = carried.size();
+        Skipped had = new Skipped();
+        carried.forEach(entry -> had.add(entry.lines, entry.segment.durationMs()));
+        nextDate = had.nextDate();
         LongSummaryStatistics unread = carried.stream()
                 .filter(Entry::isPromise)
                 .mapToLong(Entry::sequence)
@@ -578,7 +595,14 @@ final class LiveWindow {
         private final List<Entry> entries = new ArrayList<>();
         private final Map<String, Listed> state = new LinkedHashMap<>();
         private final List<PlaylistLine> lines = new ArrayList<>();
+        private final Playlist source;
+        /** By the encoder's number, of those that are taken from it. */
+        private final Map<Long, OptionalLong> timestamps = new HashMap<>();
+
         private final LiveTags.Placing placedTags;
+        /** Where the last EXTINF is among {@link #all}. */
+        private int lengthAt;
+
         private List<Listed> mapKeys = List.of();
         private List<Entry> fillers = List.of();
         private LiveSeams.Owed owed = LiveSeams.Owed.NOTHING;
@@ -612,6 +636,7 @@ final class LiveWindow {
                 @Nullable Entry before,
                 boolean restarted,
                 @Nullable Long added) {
+            this.source = source;
             this.added = added;
             this.isDated = source.has(DATE);
             this.sourceDiscontinuities = source.number("EXT-X-DISCONTINUITY-SEQUENCE");
@@ -631,8 +656,9 @@ final class LiveWindow {
                 return; // Players would ask for it, though its segments are gaps.
             }
             Listed listed = placedTags.listed().getOrDefault(item.line().number(), new Listed(item.line(), null));
-            all.add(listed);
             String tag = item.line().tag();
+            lengthAt = tag.equals("EXTINF") ? all.size() : lengthAt;
+            all.add(listed);
             if (tag.equals(DISCONTINUITY)) {
                 discontinuous = true;
             } else if (tag.equals(KEY) && "NONE".equals(item.line().attribute("METHOD"))) {
@@ -663,8 +689,12 @@ final class LiveWindow {
                     lines.add(new PlaylistLine(0, GAP));
                 }
                 skipped.date(lines);
-                if (entry.date != null && !isDated) {
-                    lines.addFirst(new PlaylistLine(0, "#" + DATE + ":" + entry.date));
+                boolean showsDate =
+                        entries.size() < ALL_DATED || entry.discontinuous || entry.sequence % DATED_EVERY == 0;
+                if (entry.date != null && !isDated && showsDate) {
+                    Listed date = made("#" + DATE + ":" + WRITTEN.format(entry.date));
+                    lines.addFirst(date.line);
+                    all.add(lengthAt, date);
                 }
                 lines.addAll(0, cues);
                 lines.replaceAll(line -> withOffset(line, item.reference()));
@@ -709,23 +739,17 @@ final class LiveWindow {
                     count = inStep;
                 }
             }
-            Instant date = last == null || last.date == null || restarted || last.date.isAfter(datedUntil)
-                    ? null
-                    : last.date.plusMillis(last.segment.durationMs());
             if (last != null && restarted && leap != null) {
-                Leap.Landing landing = leap.land(
-                        last.sequence,
-                        last.discontinuities,
-                        sourceSequence,
-                        item.segment().durationMs());
+                Leap.Landing landing = leap.land(last.sequence, last.discontinuities, sourceSequence);
                 jumps = true;
+                hasLeapt = true;
                 sequence = landing.sequence();
                 count = landing.discontinuities();
-                date = landing.date();
-                datedUntil = date.plus(Leap.DATED_FOR);
             }
             if (last != null && restarted && !jumps) {
-                fillers = fillersAfter(last, sourceSequence);
+                boolean hasGoneBack = sourceSequence > 1 && sourceSequence < sequence && hasTaken;
+                long ahead = hasGoneBack ? title.seams.clearance(count, sequence - sourceSequence, length) : 0;
+                fillers = fillersAfter(last, sourceSequence + ahead);
                 sequence += fillers.size();
             }
             addedDiscontinuities = count - sourceDiscontinuities;
@@ -739,9 +763,28 @@ final class LiveWindow {
                     List.of(),
                     Listed.of(item.line(), fresh.get(sourceSequence)),
                     item.segment(),
-                    date);
+                    date(item, count));
             restarted = false;
             return before;
+        }
+
+        private @Nullable Instant date(Item item, long discontinuities) {
+            OptionalLong timestampMs = timestamps.get(sourceSequence);
+            if (timestampMs == null || isDated || !(title.needsDates || hasLeapt)) {
+                nextDate = null;
+                return null;
+            }
+            Instant date = nextDate;
+            if (date == null || restarted) {
+                Instant begun = title.dates.begin(source, sourceSequence);
+                date = date == null || begun.isAfter(date) ? begun : date;
+            }
+            Duration duration = LiveDates.lengthOf(item);
+            if (timestampMs.isPresent()) {
+                date = title.dates.byTimestamp(date, discontinuities, timestampMs.getAsLong(), duration);
+            }
+            nextDate = date.plus(duration);
+            return date;
         }
 
         /** A range that leans on the one before it would lose its place when that slides out. */
