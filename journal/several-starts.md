@@ -46,6 +46,6 @@ there, it is told in turn. Stopping for good would let a clone that ran for a mi
 
 - Clones at different schedulers both lend until each has been credited, and again for about that long each hour. Until then each sees just what a lone box sees: a box that
   restarted also asks for its term twice. To close that, every start would have to wait for the ledger, and for an earlier start's silence.
-- A fourth start pushes out the one that was least lately credited. What that one holds then expires, and it moves on.
-- Only two blind starts are open, and neither a blind start nor an ordinary one is told of the other.
+- Only a few starts of each kind were open. [Recent ones are now kept too](recent-starts.md).
+- Neither a blind start nor an ordinary one is told of the other.
 - A lease whose own proof never reached the box is lost if its total overlaps.

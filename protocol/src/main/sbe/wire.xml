@@ -47,6 +47,7 @@
     <set name="Remarks" encodingType="uint8">
       <choice name="overtaken" description="A later start under the box's id has been credited.">0</choice>
       <choice name="partlyCredited" description="Of an expired total: some of its leases can still be claimed one by one.">1</choice>
+      <choice name="provisional" description="Of a total: a period that the ledger has forgotten may have paid a part, so it wants the leases one by one as well.">2</choice>
     </set>
     <composite name="Habits" description="The box's own past, for the availability predictor.">
       <type name="uptimeS" primitiveType="float"/>

@@ -1,5 +1,7 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,9 @@ public sealed class Accounts permits OldAccounts {
         for (int run = 0, claim = 0; run < entry.runs; run++) {
             for (; claim < entry.ends[run]; claim++) {
                 result[claim] = (byte) (waits ? Account.Outcome.NOT_NOW : credit(run, claim)).ordinal();
+                if (takesSpares() && entry.form(claim) == Receipt.TOTAL && Run.index(entry.number(claim)) > 0) {
+                    result[claim] |= LedgerEntry.PROVISIONAL;
+                }
             }
         }
         ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
@@ -158,7 +163,7 @@ public sealed class Accounts permits OldAccounts {
     }
 
     Account.Outcome remember(int slot, long term, int depth, int number, int form) {
-        return table.remember(slot, term, depth, number, form, entry.version);
+        return table.remember(slot, term, depth, number, form, entry.version, receipts);
     }
 
     /** Has a record remember a note's lease. False if it did already. */
@@ -179,6 +184,12 @@ public sealed class Accounts permits OldAccounts {
         Account account = table.at(toChange(credit.box()));
         Earned open = account.in(periods.open());
         set(account, account.total().less(open), open.less(credit));
+    }
+
+    void give(Earned credit) {
+        Account account = table.at(toChange(credit.box()));
+        Earned open = account.in(periods.open());
+        set(account, account.total().less(open), open.plus(credit));
     }
 
     /** Takes credit out of the open period, and leaves it in the totals. */
@@ -230,18 +241,24 @@ public sealed class Accounts permits OldAccounts {
             beforeChange(slot);
         }
         int number = entry.number(claim);
-        Account.Outcome outcome = remember(slot, term, entry.depths[run], number, entry.form(claim));
+        int form = entry.form(claim);
+        int earned = entry.bytes(claim);
+        Account.Outcome outcome = remember(slot, term, entry.depths[run], number, form);
         if (outcome.isFresh()) {
-            int earned = entry.bytes(claim);
             table.at(slots[run]).credit(earned, entry.isCopy(claim), periods.open());
             receipts++;
             bytes += earned;
-            if (doubt.takesNotes()) {
-                Earned credit = new Earned(entry.boxes[run], 1, earned, entry.isCopy(claim) ? earned : 0);
-                doubt.add(new Doubt.Note(credit, term, entry.depths[run], number, entry.form(claim), false));
-            }
+        }
+        boolean isSpare = outcome == Account.Outcome.REPEAT && form == Receipt.OF_RUN && takesSpares();
+        if (isSpare || (outcome.isFresh() && doubt.takesNotes())) {
+            Earned credit = new Earned(entry.boxes[run], isSpare ? 0 : 1, earned, entry.isCopy(claim) ? earned : 0);
+            doubt.add(new Doubt.Note(credit, term, entry.depths[run], number, form, false));
         }
         return outcome;
+    }
+
+    private boolean takesSpares() {
+        return entry.version == LedgerEntry.VERSION && doubt.takesSpares();
     }
 
     private void set(Account account, Earned paid, Earned open) {

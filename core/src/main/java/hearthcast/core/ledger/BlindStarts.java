@@ -2,6 +2,7 @@ package hearthcast.core.ledger;
 
 import hearthcast.core.ledger.Account.Outcome;
 import hearthcast.protocol.auth.Receipt;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -11,6 +12,7 @@ import java.util.stream.LongStream;
  *
  * <p>The two starts that came last each have a {@link Credited}. Those before them are listed, beside the record or in it,
  * and any other start is new, so starts may come in any order. Only when both lists are full does the lowest become a floor.
+ * A listed start is still credited while it is among the {@link RestingStarts}.
  */
 final class BlindStarts {
     private static final int LIVE_WORDS = Credited.WORDS + 1;
@@ -26,7 +28,20 @@ final class BlindStarts {
     /** How many starts may be higher than a new one, besides those. */
     static final int KEPT = 2 + Account.WORDS - ENDED - 1;
 
-    private BlindStarts() {}
+    private final Records records;
+    private final int record;
+    private final RestingStarts resting;
+    private long[] ended;
+
+    /** Beside the record lie the ended starts. If any has a memory, those follow, and then their count of words, negated. */
+    private BlindStarts(Records records, int record, long receipts) {
+        this.records = records;
+        this.record = record;
+        long[] beside = records.starts[record];
+        int memoryWords = beside.length == 0 ? 0 : (int) Math.max(0, -beside[beside.length - 1]);
+        ended = memoryWords == 0 ? beside : Arrays.copyOf(beside, beside.length - 1 - memoryWords);
+        resting = new RestingStarts(LongBuffer.wrap(beside, ended.length, memoryWords), receipts);
+    }
 
     /** Negative, as no box's id is. */
     static long key(long box) {
@@ -38,34 +53,75 @@ final class BlindStarts {
         return records.words[record * Account.WORDS + ENDED];
     }
 
-    static Outcome remember(Records records, int record, long term, int number, int form) {
-        long[] words = records.words;
-        int at = record * Account.WORDS;
+    /** @param keepsEnded false for log entries of 0.5.0 and before */
+    static Outcome remember(
+            Records records, int record, long term, int number, int form, long receipts, boolean keepsEnded) {
         long start = TermIds.start(term);
-        int live = start(records, record, PREVIOUS) == start ? PREVIOUS : LATEST;
-        if (start(records, record, live) != start) {
-            if (start <= floor(records, record)
-                    || Arrays.binarySearch(words, at + ENDED, at + Account.WORDS, start) >= 0
-                    || Arrays.binarySearch(records.starts[record], start) >= 0) {
-                return Outcome.TOO_OLD;
-            }
-            end(records, record, start(records, record, PREVIOUS));
-            SkippedLeases.onNewStart(records, record);
-            System.arraycopy(words, at + live, words, at + PREVIOUS, LIVE_WORDS);
-            Arrays.fill(words, at + live, at + live + LIVE_WORDS, 0);
+        if (start == start(records, record, PREVIOUS)) {
+            return overtaken(credited(records, record, PREVIOUS).remember(term, 0, number, form), form);
         }
-        Outcome outcome = credited(records, record, live).remember(term, 0, number, form);
-        return live == PREVIOUS && form != Receipt.SINGLE ? outcome.overtaken() : outcome;
+        if (start != start(records, record, LATEST)) {
+            BlindStarts others = new BlindStarts(records, record, receipts);
+            if (others.hasEnded(start)) {
+                return keepsEnded ? overtaken(others.rememberInEnded(term, number, form), form) : Outcome.TOO_OLD;
+            }
+            others.makeRoom(keepsEnded);
+        }
+        return credited(records, record, LATEST).remember(term, 0, number, form);
     }
 
-    private static void end(Records records, int record, long start) {
-        long[] beside = records.starts[record];
-        if (start != 0 && beside.length < MOST_BESIDE) {
-            records.starts[record] = Records.words(LongStream.concat(Arrays.stream(beside), LongStream.of(start))
-                    .sorted());
-        } else {
-            endWithin(records, record, start);
+    private static Outcome overtaken(Outcome outcome, int form) {
+        return form == Receipt.SINGLE ? outcome : outcome.overtaken();
+    }
+
+    private boolean hasEnded(long start) {
+        int at = record * Account.WORDS;
+        return start <= floor(records, record)
+                || Arrays.binarySearch(records.words, at + ENDED, at + Account.WORDS, start) >= 0
+                || Arrays.binarySearch(ended, start) >= 0;
+    }
+
+    private Outcome rememberInEnded(long term, int number, int form) {
+        Records memory = resting.take(highest -> TermIds.start(highest) == TermIds.start(term));
+        if (memory == null) {
+            return Outcome.TOO_OLD;
         }
+        Outcome outcome = resting.remember(memory, term, 0, number, form);
+        save();
+        return outcome;
+    }
+
+    private void makeRoom(boolean keepsEnded) {
+        long[] words = records.words;
+        int at = record * Account.WORDS;
+        long leaving = start(records, record, PREVIOUS);
+        if (leaving != 0 && keepsEnded) {
+            Records memory = new Records(1);
+            System.arraycopy(words, at + PREVIOUS, memory.words, Account.CREDITED, Credited.WORDS);
+            memory.words[Account.CREDITED_TOPS] = words[at + PREVIOUS + Credited.WORDS];
+            memory.gaps[0] = SkippedLeases.ofPreviousStart(records, record);
+            resting.add(memory);
+            resting.trimTo(OpenStarts.KEPT);
+        }
+        if (leaving != 0 && ended.length < MOST_BESIDE) {
+            ended = LongStream.concat(Arrays.stream(ended), LongStream.of(leaving))
+                    .sorted()
+                    .toArray();
+        } else {
+            endWithin(records, record, leaving);
+        }
+        save();
+        SkippedLeases.onNewStart(records, record);
+        System.arraycopy(words, at + LATEST, words, at + PREVIOUS, LIVE_WORDS);
+        Arrays.fill(words, at + LATEST, at + LATEST + LIVE_WORDS, 0);
+    }
+
+    private void save() {
+        long[] memories = resting.words().toArray();
+        LongStream tail = memories.length == 0
+                ? LongStream.empty()
+                : LongStream.concat(Arrays.stream(memories), LongStream.of(-memories.length));
+        records.starts[record] = Records.words(LongStream.concat(Arrays.stream(ended), tail));
     }
 
     /** Lists a start in the record itself, in place of the lowest. */

@@ -43,6 +43,16 @@ public final class Doubt {
             return term != NO_TERM;
         }
 
+        /** A lease that came alone after it had been credited. Its credit has no receipt, and has not been given. */
+        boolean isSpare() {
+            return credit.receipts() == 0;
+        }
+
+        /** A spare, as it is once credited. */
+        Note used(boolean carried) {
+            return new Note(credit.plus(new Earned(credit.box(), 1, 0, 0)), term, depth, number, form, carried);
+        }
+
         /** The record that remembers its lease. */
         long key() {
             return TermIds.isBlind(term) ? BlindStarts.key(credit.box()) : credit.box();
@@ -127,6 +137,14 @@ public final class Doubt {
         return limit != Limit.FORGOTTEN;
     }
 
+    /**
+     * A close that has paid part of a noted total takes all of it back, and the rest is then credited from spares. They
+     * are many, so they get only the first half of the room.
+     */
+    boolean takesSpares() {
+        return limit == Limit.WAIT && size < MAX_NOTES / 2;
+    }
+
     boolean isFull() {
         return limit == Limit.WAIT && size >= MAX_NOTES;
     }
@@ -153,6 +171,7 @@ public final class Doubt {
     /** All of a box's, whichever record remembers them. */
     Earned noted(long box) {
         return Stream.concat(of(box).stream(), of(BlindStarts.key(box)).stream())
+                .filter(note -> !note.isSpare())
                 .map(Note::credit)
                 .reduce(new Earned(box, 0, 0, 0), Earned::plus);
     }
@@ -165,7 +184,9 @@ public final class Doubt {
     }
 
     GroupStanding.Carry carry() {
-        List<Note> carried = notes().stream().filter(Note::isCarried).toList();
+        List<Note> carried = notes().stream()
+                .filter(note -> note.isCarried() && !note.isSpare())
+                .toList();
         if (carried.isEmpty()) {
             return GroupStanding.Carry.NONE;
         }
@@ -201,7 +222,10 @@ public final class Doubt {
     /** Gives up some notes of carried credit, and returns that credit. */
     List<Earned> takeCarried(Predicate<Note> which) {
         Predicate<Note> isTaken = which.and(Note::isCarried);
-        List<Earned> taken = notes().stream().filter(isTaken).map(Note::credit).toList();
+        List<Earned> taken = notes().stream()
+                .filter(isTaken.and(note -> !note.isSpare()))
+                .map(Note::credit)
+                .toList();
         for (long key : List.copyOf(notes.keySet())) {
             keepOnly(key, of(key).stream().filter(isTaken.negate()).toList());
         }

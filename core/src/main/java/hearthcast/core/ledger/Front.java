@@ -296,15 +296,16 @@ public final class Front implements Node {
                     undecided = FrontCounter.KEYS_BEHIND;
                 } else if (fault != null) {
                     verdicts.next().verdict(counted(fault)).remarks().clear();
-                } else if (OUTCOMES[result[claim++]] == Account.Outcome.NOT_NOW) {
+                } else if (outcome(result[claim++]) == Account.Outcome.NOT_NOW) {
                     undecided = FrontCounter.SHED;
                 } else {
-                    Account.Outcome outcome = OUTCOMES[result[claim - 1]];
+                    Account.Outcome outcome = outcome(result[claim - 1]);
                     verdicts.next()
                             .verdict(verdict(outcome))
                             .remarks()
                             .clear()
                             .overtaken(outcome == Account.Outcome.OVERTAKEN)
+                            .provisional((result[claim - 1] & LedgerEntry.PROVISIONAL) != 0)
                             .partlyCredited(outcome == Account.Outcome.PARTLY_CREDITED);
                 }
             }
@@ -328,6 +329,10 @@ public final class Front implements Node {
                 counters.increment(FrontCounter.RECALLED);
             }
         }
+    }
+
+    private static Account.Outcome outcome(byte result) {
+        return OUTCOMES[result & ~LedgerEntry.PROVISIONAL];
     }
 
     private Verdict verdict(Account.Outcome outcome) {

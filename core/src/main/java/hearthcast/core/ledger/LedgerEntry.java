@@ -36,6 +36,9 @@ public final class LedgerEntry {
 
     static final int MAX_CLAIMS = 8_192;
 
+    /** Added to the outcome of a total whose leases are wanted one by one too; see {@link Doubt#takesSpares}. */
+    static final byte PROVISIONAL = 0x40;
+
     static final byte CLAIMS = 1;
     static final byte CLOSE = 2;
     static final byte ADOPT = 5;

@@ -60,14 +60,16 @@ public final class Outbox {
     /** Lets it learn the twin's term before it lends again. */
     private static final long RECALL_AHEAD_US = 60_000_000;
 
-    private record Ruling(Receipt receipt, Verdict verdict, boolean isOvertaken, boolean isPartlyCredited) {
+    private record Ruling(
+            Receipt receipt, Verdict verdict, boolean isOvertaken, boolean isPartlyCredited, boolean isProvisional) {
         static Ruling of(Receipt receipt, SettledDecoder.VerdictsDecoder answer) {
             boolean hasRemarks = answer.actingBlockLength() > SettledDecoder.VerdictsDecoder.remarksEncodingOffset();
             return new Ruling(
                     receipt,
                     answer.verdict(),
                     hasRemarks && answer.remarks().overtaken(),
-                    hasRemarks && answer.remarks().partlyCredited());
+                    hasRemarks && answer.remarks().partlyCredited(),
+                    hasRemarks && answer.remarks().provisional());
         }
     }
 
@@ -315,7 +317,7 @@ public final class Outbox {
     private void follow(Ruling ruling) {
         if (ruling.receipt.isTotal()) {
             List<Receipt> singles = store.takeSingles(ruling.receipt);
-            if (ruling.isPartlyCredited) {
+            if (ruling.isPartlyCredited || ruling.isProvisional) {
                 singles.forEach(this::claimAtOnce);
             }
         }

@@ -1,7 +1,13 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.auth.Receipt;
+import hearthcast.protocol.auth.Run;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +20,8 @@ import java.util.stream.Stream;
  * <p>Every step may be repeated, and claims may come between any two.
  */
 final class Reconciler {
+    private record GrantId(long term, int grant) {}
+
     private final Accounts accounts;
 
     Reconciler(Accounts accounts) {
@@ -69,16 +77,38 @@ final class Reconciler {
             if (theirs.isAccount()) {
                 accounts.adopt(theirs.total(), theirs.in(theirOpenPeriod), doubt.noted(key));
             }
-            List<Doubt.Note> fresh = new ArrayList<>();
-            for (Doubt.Note note : doubt.of(key)) {
-                if (!note.hasLease() || accounts.remembersAnew(note)) {
-                    fresh.add(note);
-                } else {
-                    accounts.takeBack(note.credit());
+            doubt.keepOnly(key, creditAgain(doubt.of(key)));
+        }
+    }
+
+    /** Holds one record's notes against the memory that it has just adopted, and returns those that still count. */
+    private List<Doubt.Note> creditAgain(List<Doubt.Note> notes) {
+        List<Doubt.Note> kept = new ArrayList<>();
+        Set<GrantId> wholeTotals = new HashSet<>();
+        Map<GrantId, Doubt.Note> takenTotals = new HashMap<>();
+        for (Doubt.Note note : notes) {
+            GrantId grant = new GrantId(note.term(), Run.grant(note.number()));
+            if (note.isSpare()) {
+                Doubt.Note total = takenTotals.get(grant);
+                if (wholeTotals.contains(grant)) {
+                    kept.add(note);
+                } else if (total != null && accounts.remembersAnew(note)) {
+                    kept.add(note.used(total.isCarried()));
+                    accounts.give(kept.getLast().credit());
+                }
+            } else if (!note.hasLease() || accounts.remembersAnew(note)) {
+                kept.add(note);
+                if (note.form() == Receipt.TOTAL) {
+                    wholeTotals.add(grant);
+                }
+            } else {
+                accounts.takeBack(note.credit());
+                if (note.form() == Receipt.TOTAL) {
+                    takenTotals.put(grant, note);
                 }
             }
-            doubt.keepOnly(key, fresh);
         }
+        return kept;
     }
 
     void settle(Settlement told) {

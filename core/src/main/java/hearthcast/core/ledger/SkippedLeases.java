@@ -66,6 +66,13 @@ final class SkippedLeases {
         }
     }
 
+    /** As they would be in a record of their own. */
+    static long[] ofPreviousStart(Records records, int record) {
+        return Records.words(Arrays.stream(records.gaps[record])
+                .filter(word -> (word & PREVIOUS) != 0)
+                .map(word -> word & ~PREVIOUS));
+    }
+
     /** The latest start becomes the previous one, whose own gaps go. */
     static void onNewStart(Records records, int record) {
         records.gaps[record] = Records.words(Arrays.stream(records.gaps[record])

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -54,6 +55,11 @@ class ClonesTest {
         assertThat(faulty.accounts.bytes()).isEqualTo(bytes);
     }
 
+    @Property(tries = 100, seed = "4", shrinking = ShrinkingMode.OFF)
+    void eachProvedLeaseIsPaidOnceThroughForksRollbacksAndRestoresOfTheLedger(@ForAll long seed) {
+        new CloneStory(seed).run();
+    }
+
     @Property(tries = 200, seed = "2")
     void noLeaseIsPaidTwiceInAnyMixOfStartsFormsVersionsAndSnapshots(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
@@ -73,6 +79,29 @@ class ClonesTest {
             accounts = step % 500 == 0 ? EarlierRelease.copy(accounts) : accounts;
         }
         assertThat(paid).hasSizeGreaterThan(50);
+    }
+
+    @Property(tries = 100, seed = "5")
+    void noLeaseIsPaidTwiceWhenThereAreMoreStartsOfEitherKindThanRoom(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Accounts accounts = new Accounts();
+        Set<Lease> paid = new HashSet<>();
+        for (int step = 0; step < 4_000; step++) {
+            long start = 1 + step / 40 + random.nextInt(random.nextBoolean() ? 5 : 2 * RestingStarts.MOST);
+            boolean isBlind = random.nextBoolean();
+            long term = (isBlind ? TermIds.firstOf(start) : 64 * start) + (random.nextInt(20) == 0 ? 1 : 0);
+            int number = Run.number(random.nextInt(3) * 15, random.nextInt(4));
+            int form = random.nextInt(Receipt.OF_RUN, Receipt.TOTAL + 1);
+            byte[] entry = claim(term, random.nextInt(2), number, form);
+            entry[0] = isBlind && random.nextInt(20) == 0 ? LedgerEntry.PREVIOUS_VERSION : LedgerEntry.VERSION;
+            if (apply(accounts, entry).isFresh()) {
+                for (int back = form == Receipt.TOTAL ? Run.index(number) : 0; back >= 0; back--) {
+                    assertThat(paid.add(new Lease(term, number - back))).isTrue();
+                }
+            }
+            accounts = step % 500 == 0 ? EarlierRelease.copy(accounts) : accounts;
+        }
+        assertThat(paid).hasSizeGreaterThan(500);
     }
 
     @Property(tries = 50, seed = "3")
@@ -144,7 +173,7 @@ class ClonesTest {
     @Test
     void aBoxThatCannotReadItsReceiptsLendsApartFromThem() {
         prove(box.outbox, begin(world, box), 0, 0);
-        for (int start = 0; start <= OpenStarts.MOST; start++) {
+        for (int start = 0; start <= RestingStarts.MOST; start++) {
             box.outbox = new Outbox(world.env(box.address), box.me, world, unreadable(), box);
             box.outbox.onWake();
             world.run(12 * SECOND);
@@ -153,7 +182,58 @@ class ClonesTest {
         box.restart();
         world.run(60 * SECOND);
 
-        assertThat(world.accounts.receipts()).isEqualTo(2 + OpenStarts.MOST);
+        assertThat(world.accounts.receipts()).isEqualTo(2 + RestingStarts.MOST);
+    }
+
+    @Test
+    void receiptsOfABlindStartOutlastManyStartsThatCannotReadThem() {
+        long term = box.outbox.terms().next(0);
+        earn(box, term, 0);
+        prove(box.outbox, term, 1, 0);
+        for (int start = 0; start < 10; start++) {
+            box.outbox = new Outbox(world.env(box.address), box.me, world, unreadable(), box);
+            earn(box, box.outbox.terms().next(world.nowUs / 1_000), 0);
+        }
+        box.restart();
+        world.run(60 * SECOND);
+
+        assertThat(world.accounts.receipts()).isEqualTo(12);
+    }
+
+    @Test
+    void aTotalOfWhichAForgottenPeriodPaidAPartKeepsTheRest() {
+        long term = begin(world, box);
+        Accounts forgotten = new Accounts();
+        claims.claim(10, term, 0, Run.number(0, 2), 3_000, Receipt.TOTAL, false);
+        apply(forgotten, claims.take());
+        world.accounts.doubted(false, false);
+        for (int index = 0; index < 10; index++) {
+            prove(box.outbox, term, 0, index);
+        }
+        world.run(60 * SECOND);
+        assertThat(world.accounts.balance(10)).isEqualTo(new Balance(10, 1, 10_000));
+
+        for (int times = 0; times < 2; times++) {
+            world.accounts.apply(
+                    ByteBuffer.wrap(LedgerEntry.adopting(forgotten.scan().next(), 0, 0)));
+            assertThat(world.accounts.balance(10)).isEqualTo(new Balance(10, 8, 10_000));
+        }
+    }
+
+    @Test
+    void startsBeyondTheFewAreKeptOnlyWhileTheyAreRecentAndNeverWithoutBound() {
+        Records account = new Records(1);
+        for (long start = 1; start <= 100; start++) {
+            OpenStarts.remember(account, 0, 1_000 * start, 0, 0, Receipt.OF_RUN, 0);
+        }
+        int wordsEach = Credited.WORDS + 2;
+        assertThat(account.starts[0]).hasSize(1 + RestingStarts.MOST * wordsEach);
+
+        long later = 2 * RestingStarts.RECENT_RECEIPTS;
+        OpenStarts.remember(account, 0, 200_000, 0, 0, Receipt.OF_RUN, later);
+        assertThat(account.starts[0]).hasSize(1 + OpenStarts.KEPT_OF_CLONES * wordsEach);
+        assertThat(OpenStarts.remember(account, 0, 80_000, 0, 0, Receipt.OF_RUN, later))
+                .isEqualTo(Outcome.TOO_OLD);
     }
 
     @Test

@@ -215,7 +215,7 @@ class CreditTest {
         box.restart();
         long term = box.outbox.terms().next(NOW_MS);
         world.leader = 2;
-        for (long start = 0; start < 3; start++) {
+        for (long start = 0; start < 3 + RestingStarts.MOST; start++) {
             submit(box.me, List.of(receipt(10, term + (start << 20), 9)));
             world.run(30 * SECOND);
         }

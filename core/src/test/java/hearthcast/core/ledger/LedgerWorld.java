@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,10 +36,11 @@ final class LedgerWorld implements Directory, CreditLog {
     static final long SECOND = 1_000_000;
     static final Keyring KEYS = new Keyring(Map.of(0, new Key(11, 12)), 0, Set.of(666L));
 
-    final Accounts accounts = new Accounts();
     final List<Front> fronts = new ArrayList<>();
     final Set<Long> down = new HashSet<>();
     final SplittableRandom random;
+    Accounts accounts = new Accounts();
+    Consumer<byte[]> onCommit = _ -> {};
     Keyring keys = KEYS;
     int leader = 2;
     double faultRate;
@@ -115,6 +117,9 @@ final class LedgerWorld implements Directory, CreditLog {
     public void append(byte[] entry, Completion completion) {
         after(commitUs, () -> {
             byte[] result = faulty() ? null : accounts.apply(ByteBuffer.wrap(entry));
+            if (result != null) {
+                onCommit.accept(entry);
+            }
             if (result == null || faulty()) {
                 completion.onFailed();
             } else {
