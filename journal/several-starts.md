@@ -47,5 +47,5 @@ there, it is told in turn. Stopping for good would let a clone that ran for a mi
 - Clones at different schedulers both lend until each has been credited, and again for about that long each hour. Until then each sees just what a lone box sees: a box that
   restarted also asks for its term twice. To close that, every start would have to wait for the ledger, and for an earlier start's silence.
 - Only a few starts of each kind were open. [Recent ones are now kept too](recent-starts.md).
-- Neither a blind start nor an ordinary one is told of the other.
+- Neither a blind start nor an ordinary one is told of the other, so [a blind start now ends](bugs/blind_clone_never_stands_back.md) once it can.
 - A lease whose own proof never reached the box is lost if its total overlaps.

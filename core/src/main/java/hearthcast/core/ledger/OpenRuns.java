@@ -5,9 +5,10 @@ import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that may still bring a box receipts. Sending a receipt moves the ledger's memory up to its grant, so a batch
@@ -44,15 +45,50 @@ final class OpenRuns {
         long untilUs;
         long ripeAtUs = Long.MIN_VALUE;
         boolean isHeard;
-        int lastSent = -1;
 
         Open(long untilUs) {
             this.untilUs = untilUs;
         }
     }
 
-    /** The highest grant that was sent, and the lowest that the ledger is sure to remember. */
-    private record Sent(Id top, Id floor) {}
+    /** What has been sent of the grants that the ledger is sure to remember. It outlasts their runs. */
+    private static final class Sent {
+        final Id floor;
+
+        /** A bit for each lease, and a word for each grant from the floor to the highest that was sent. */
+        final long[] leases;
+
+        Sent(Id floor, int topGrant) {
+            this.floor = floor;
+            this.leases = new long[topGrant - floor.grant + 1];
+        }
+
+        long of(Id id) {
+            return spans(id) ? leases[id.grant - floor.grant] : 0;
+        }
+
+        void add(Receipt receipt) {
+            Id id = Id.of(receipt);
+            long own = 1L << Run.index(receipt.number());
+            if (spans(id)) {
+                leases[id.grant - floor.grant] |= receipt.isTotal() ? own | (own - 1) : own;
+            }
+        }
+
+        Sent advancedTo(Sent next) {
+            Sent both = new Sent(max(floor, next.floor), max(top(), next.top()).grant);
+            Arrays.setAll(both.leases, at -> of(new Id(both.floor.term, both.floor.grant + at)));
+            return both;
+        }
+
+        private Id top() {
+            return new Id(floor.term, floor.grant + leases.length - 1);
+        }
+
+        private boolean spans(Id id) {
+            return id.term == floor.term && id.grant >= floor.grant && id.grant - floor.grant < leases.length;
+        }
+    }
 
     private final TreeMap<Id, Open> open = new TreeMap<>();
 
@@ -63,7 +99,7 @@ final class OpenRuns {
 
     boolean expect(long term, int grant, long untilUs, long nowUs) {
         Id id = new Id(term, grant);
-        if (sent.stream().anyMatch(each -> each.floor.isOfSameStart(id) && id.compareTo(each.floor) < 0)) {
+        if (isForgotten(id)) {
             return false;
         }
         if (!open.containsKey(id)) {
@@ -88,29 +124,43 @@ final class OpenRuns {
         open.values().removeIf(run -> nowUs - run.untilUs >= 2 * UnansweredReceipts.RIPE_US && nowUs >= run.ripeAtUs);
     }
 
-    /**
-     * Keeps a new receipt's run in mind until it is ripe. False if a later lease of the run has been sent, or may have
-     * been, so that the ledger would take this one for a repeat.
-     */
+    /** Keeps a new receipt's run in mind until it is ripe. False if its lease has been sent, or the ledger may have forgotten its grant. */
     boolean admit(Receipt receipt, long nowUs) {
         if (!receipt.isOfRun()) {
             return true;
         }
         Id id = Id.of(receipt);
-        if (!open.containsKey(id)
-                && sent.stream().anyMatch(each -> each.top.isOfSameStart(id) && id.compareTo(each.top) <= 0)) {
+        if (isForgotten(id) || (sentLeases(id) >>> Run.index(receipt.number()) & 1) != 0) {
             return false;
         }
         Open run = open.computeIfAbsent(id, _ -> new Open(nowUs - UnansweredReceipts.RIPE_US));
         run.ripeAtUs = Math.max(run.ripeAtUs, nowUs + UnansweredReceipts.ripeUs(receipt));
         run.isHeard = true;
-        return run.lastSent <= receipt.number();
+        return true;
     }
 
     /** For a receipt that was admitted. */
     boolean hasSentAny(Receipt ofRun) {
-        Open run = open.get(Id.of(ofRun));
-        return run != null && run.lastSent >= 0;
+        return sentLeases(Id.of(ofRun)) != 0;
+    }
+
+    private boolean isForgotten(Id id) {
+        Sent ofStart = sentOfStart(id);
+        return ofStart != null && id.compareTo(ofStart.floor) < 0;
+    }
+
+    private long sentLeases(Id id) {
+        Sent ofStart = sentOfStart(id);
+        return ofStart == null ? 0 : ofStart.of(id);
+    }
+
+    private @Nullable Sent sentOfStart(Id id) {
+        for (Sent each : sent) {
+            if (each.floor.isOfSameStart(id)) {
+                return each;
+            }
+        }
+        return null;
     }
 
     boolean mayBringMore(Receipt ofRun, long nowUs) {
@@ -129,21 +179,15 @@ final class OpenRuns {
 
     /** Notes a batch that is about to leave, and returns the depth for it. */
     int onSent(List<Receipt> batch) {
-        for (Receipt receipt : batch) {
-            Open run = open.get(Id.of(receipt));
-            if (run != null) {
-                run.lastSent = receipt.number();
-            }
-        }
         Id last = Id.of(batch.getLast());
         int depth = batch.getLast().isOfRun()
                 ? Depth.spanning(last.term, oldestUpTo(Id.of(batch.getFirst())).grant, last.grant)
                 : 0;
-        Sent now = new Sent(last, new Id(last.term, last.grant - Depth.grants(depth) + 1));
-        Predicate<Sent> ofSameStart = each -> each.top.isOfSameStart(last);
-        Sent before = sent.stream().filter(ofSameStart).findAny().orElse(now);
-        sent.removeIf(ofSameStart);
-        sent.add(new Sent(max(before.top, now.top), max(before.floor, now.floor)));
+        Sent now = new Sent(new Id(last.term, last.grant - Depth.grants(depth) + 1), last.grant);
+        Sent before = sentOfStart(last);
+        sent.remove(before);
+        sent.add(before == null ? now : before.advancedTo(now));
+        batch.forEach(sent.getLast()::add);
         return depth;
     }
 

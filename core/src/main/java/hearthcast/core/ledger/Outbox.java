@@ -51,7 +51,7 @@ public final class Outbox {
     /** Leaves time to try every replica before the box first lends. */
     private static final long RECALL_SPREAD_US = 3_000_000;
 
-    /** While a restored ledger cannot tell the highest term. */
+    /** While a restored ledger cannot tell the highest term; and to spread the ends of the blind starts that an outage leaves. */
     private static final long RECALL_AGAIN_US = 3_600_000_000L;
 
     /** Nothing says when a twin has gone, so a box tries again after this long. If the twin is still there, it is its turn. */
@@ -150,7 +150,7 @@ public final class Outbox {
         runs.end(term, grant, env.nowUs());
     }
 
-    /** Takes charge of a receipt. One that repeats a lease, comes long after its successor or is past {@link #CAPACITY} is dropped. */
+    /** Takes charge of a receipt. One that repeats a lease, comes after the ledger may have forgotten its grant, or is past {@link #CAPACITY} is dropped. */
     public void add(Receipt receipt) {
         if (backlog.size() >= CAPACITY || !runs.admit(receipt, env.nowUs()) || !backlog.add(receipt, env.nowUs())) {
             return;
@@ -285,7 +285,7 @@ public final class Outbox {
         if (recall.awaits(recalled.batch())) {
             recall.finish();
             terms.onRecalled(recalled.term());
-            if (TermIds.isBlind(recalled.term())) {
+            if (TermIds.isBlind(recalled.term()) || terms.isBlindWithoutNeed()) {
                 recall.startBy(env.nowUs() + env.random().nextLong(RECALL_AGAIN_US / 2, RECALL_AGAIN_US));
             } else if (env.nowUs() + RECALL_AHEAD_US < standsBackUntilUs) {
                 recall.startBy(standsBackUntilUs - RECALL_AHEAD_US);

@@ -155,13 +155,23 @@ public final class TermIds {
         }
     }
 
+    /** The next answer ends such a start, since the ledger could never tell it and an ordinary twin of each other. */
+    boolean isBlindWithoutNeed() {
+        return isBlind(last) && answer == Answer.HIGHEST && !keepsApart && !isOutranked();
+    }
+
     void onRecalled(long highestInLedger) {
         // A start made without any answer may lie under the ledger's floor. Later answers only follow its calendar.
         if (answer == Answer.NONE && isBlind(last) && highestInLedger > last) {
             onExpired(last);
         }
-        keepsApart |=
-                !isOvertaken && answer == Answer.HIGHEST && !isBlind(highestInLedger) && highestInLedger > highest;
+        if (answer == Answer.HIGHEST && !isBlind(highestInLedger)) {
+            if (isBlindWithoutNeed()) {
+                onExpired(last);
+            } else {
+                keepsApart |= !isOvertaken && highestInLedger > highest;
+            }
+        }
         answer = isBlind(highestInLedger) ? Answer.CANNOT_TELL : Answer.HIGHEST;
         onDisk(highestInLedger);
     }

@@ -87,7 +87,7 @@ class ClonesTest {
         Accounts accounts = new Accounts();
         Set<Lease> paid = new HashSet<>();
         for (int step = 0; step < 4_000; step++) {
-            long start = 1 + step / 40 + random.nextInt(random.nextBoolean() ? 5 : 2 * RestingStarts.MOST);
+            long start = 1L + step / 40 + random.nextInt(random.nextBoolean() ? 5 : 2 * RestingStarts.MOST);
             boolean isBlind = random.nextBoolean();
             long term = (isBlind ? TermIds.firstOf(start) : 64 * start) + (random.nextInt(20) == 0 ? 1 : 0);
             int number = Run.number(random.nextInt(3) * 15, random.nextInt(4));
@@ -151,6 +151,22 @@ class ClonesTest {
         earn(box, begin(world, box), 0);
         assertThat(box.outbox.standsBack()).isFalse();
         assertThat(box.verdicts.values()).hasSize(3).containsOnly(Verdict.CREDITED);
+    }
+
+    @Test
+    void ofAnOrdinaryCloneAndOneThatStartedBlindOneStandsBackWithinAnHour() {
+        long term = begin(world, box);
+        Box blind = box.cloneAt(20);
+        earn(blind, blind.outbox.terms().next(0), 0);
+        earn(box, term, 0);
+        assertThat(blind.outbox.terms().isOutranked()).isFalse();
+
+        world.run(3_600 * SECOND);
+        assertThat(blind.outbox.terms().isOutranked()).isTrue();
+        earn(blind, begin(world, blind), 0);
+        earn(box, term, 1);
+        assertThat(box.outbox.standsBack()).isTrue();
+        assertThat(world.accounts.receipts()).isEqualTo(4);
     }
 
     @Test

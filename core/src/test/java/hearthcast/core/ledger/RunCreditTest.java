@@ -91,13 +91,15 @@ class RunCreditTest {
     }
 
     @Test
-    void aProofLongAfterItsRunEndedIsNotAcknowledgedAsARepeat() {
+    void aProofLongAfterItsRunEndedIsCreditedAndARepeatIsNotSent() {
         box.outbox.mayLease(1, 0, SECOND);
         box.outbox.add(ofRun(1, 0, 1, 16, false));
         world.run(30 * SECOND);
-        box.outbox.add(ofRun(1, 0, 0, 16, false));
+        List.of(0, 1, 2).forEach(index -> box.outbox.add(ofRun(1, 0, index, 16, false)));
         world.run(30 * SECOND);
-        assertThat(box.verdicts).hasSize(1);
+        assertThat(box.verdicts).hasSize(3);
+        assertThat(world.accounts.receipts()).isEqualTo(3);
+        assertThat(world.count(FrontCounter.RECEIPTS_REPEATED)).isZero();
     }
 
     @Test
@@ -127,7 +129,7 @@ class RunCreditTest {
         world.run(30 * SECOND);
         assertThat(box.outbox.mayLease(1, 0, 300 * SECOND)).isFalse();
         assertThat(box.outbox.mayLease(1, 1, 220 * SECOND)).isTrue();
-        box.outbox.add(ofRun(1, Credited.GRANTS, 0, 16, false));
+        box.outbox.add(ofRun(1, 0, 0, 16, false));
         world.run(30 * SECOND);
         assertThat(box.verdicts).hasSize(1);
 

@@ -92,6 +92,21 @@ class TotalsTest {
     }
 
     @Test
+    void aBoxThatEndsAGrantLateStillKnowsThatItsTotalHasGone() {
+        box.outbox.mayLease(1, 0, SECOND);
+        prove(box.outbox, 1, 0, 0);
+        world.leader = CreditLog.NO_LEADER;
+        world.run(40 * SECOND);
+        box.outbox.mayLease(1, 0, world.nowUs + SECOND);
+        prove(box.outbox, 1, 0, 1);
+        world.leader = 0;
+        world.run(100 * SECOND);
+
+        assertThat(world.accounts.balance(10)).isEqualTo(new Balance(10, 2, 2_000));
+        assertThat(box.verdicts.values()).containsOnly(Verdict.CREDITED);
+    }
+
+    @Test
     void aShorterTotalFromAnOldDiskIsNotAcknowledged() {
         prove(box.outbox, 1, 0, 5);
         world.run(30 * SECOND);
