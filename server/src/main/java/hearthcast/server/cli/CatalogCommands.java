@@ -145,8 +145,10 @@ public final class CatalogCommands {
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             // Control forgets a purged name, so only this note tells a repeat from a mistyped name.
             Path note = cluster.path().resolve("purge-" + Sha256.hex(title.getBytes(UTF_8)) + ".unfinished");
+            if (control.knows(title)) {
+                update(note, INCOMPLETE); // Control may store the purge, and its answer be lost.
+            }
             long version = Files.exists(note) ? control.purgeAgain(title) : control.purge(title);
-            update(note, INCOMPLETE);
             int status = spreadToPlayers(
                     control,
                     version,

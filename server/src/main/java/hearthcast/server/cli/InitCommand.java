@@ -39,8 +39,11 @@ public final class InitCommand implements Runnable {
         ClusterDir made;
         if (config == null) {
             ClusterBuilder local = new ClusterBuilder(ClusterBuilder.freePorts());
-            made = NewCluster.init(
-                    cluster.path, local.region("local", 2, 1, Region.UNLIMITED).build());
+            made = ClusterDir.finishCreating(cluster.path)
+                    ? ClusterDir.open(cluster.path)
+                    : NewCluster.init(
+                            cluster.path,
+                            local.region("local", 2, 1, Region.UNLIMITED).build());
         } else {
             String toml = Table.load(config);
             ClusterFile.parse(config.toString(), toml);

@@ -172,7 +172,17 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.Purge(name));
     }
 
-    /** The same for a name that is known to have been purged, of which nothing may be left. */
+    /** Whether a purge would find anything of this name. */
+    public boolean knows(String name) throws IOException {
+        Listing now = listing();
+        return now.titleNamed(name) != null
+                || now.pages().stream()
+                        .anyMatch(page -> page.withdrawn().containsValue(name)
+                                || page.drafts().values().stream()
+                                        .anyMatch(draft -> draft.name().equals(name)));
+    }
+
+    /** A purge of a name that is known to have been purged, of which nothing may be left. */
     public long purgeAgain(String name) throws IOException {
         try {
             return purge(name);

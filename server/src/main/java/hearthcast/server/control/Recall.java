@@ -227,7 +227,10 @@ final class Recall implements AutoCloseable {
             if (now != null
                     && (theirs.version() > now.version() || now.settings().hasNotHeard(theirs))) {
                 takeInCatalog(theirs, now, Gaps.partedIn(now.settings(), theirs.settings()));
-                ServerSettings told = withLaterToken(theirs.settings(), theirs.version(), true);
+                // One server's disk may be old too, so it cannot end a doubt about the token.
+                boolean isTokenKnown =
+                        !now.settings().keys().enrolmentTokenHash().equals(EnrolmentToken.NONE);
+                ServerSettings told = withLaterToken(theirs.settings(), theirs.version(), isTokenKnown);
                 log.commit(
                         ControlEntry.REPEATABLE,
                         log.state().losses().unheard().isEmpty()

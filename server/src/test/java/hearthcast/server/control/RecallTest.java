@@ -753,6 +753,28 @@ class RecallTest {
     }
 
     @Test
+    void aLateServersOldDiskDoesNotReviveATokenThatAnEarlierReleaseReplaced() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.leaveOut(5);
+            eventually("it has that", () -> only.sync().settledVersion() >= version);
+        }
+        control.setEnrolmentToken("unstamped");
+        cluster.dir()
+                .join()
+                .with(cluster.dir().spec(), "unstamped")
+                .write(cluster.dir().joinFile());
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+
+        cluster.followAll(running);
+
+        eventually("the origin is heard", () -> control.listing().settings().leftOutPpm() == 5);
+        assertThat(control.listing().settings().keys().enrolmentTokenHash()).isEqualTo(EnrolmentToken.NONE);
+    }
+
+    @Test
     void aServerThatWasRemovedAfterTheBackupIsNotAwaited() throws Exception {
         ControlBackup.save(control, backup);
         String toml = ClusterFile.write(cluster.dir().spec());
