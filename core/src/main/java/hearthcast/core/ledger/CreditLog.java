@@ -7,6 +7,11 @@ public interface CreditLog {
     /** The index of the replica believed to lead, or {@link #NO_LEADER}. Only a hint; called for every datagram. */
     int leader();
 
+    /** Asked of a follower for each batch: whether it takes the batch to the leader, in place of sending its box there. */
+    default boolean relays(long batch) {
+        return false;
+    }
+
     /** Proposes an entry. Exactly one of the completion's methods is called later, on the front's thread. */
     void append(byte[] entry, Completion completion);
 

@@ -155,7 +155,7 @@ public final class Front implements Node {
     private boolean admit(Waiting.Batch batch) {
         if (HomeId.ledgerGroup(batch.box()) != group) {
             counters.increment(FrontCounter.WRONG_GROUP);
-        } else if (log.leader() != replica) {
+        } else if (log.leader() != replica && !log.relays(batch.id() ^ batch.box())) {
             turnAway(batch, FrontCounter.REDIRECTED);
         } else if (uncommittedEntries >= MAX_UNCOMMITTED_ENTRIES) {
             turnAway(batch, FrontCounter.SHED);

@@ -1,11 +1,14 @@
 package hearthcast.core.ledger;
 
+import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +125,21 @@ public final class LedgerEntry {
      */
     public static byte[] rollingBack(int after) {
         return begin(ROLL_BACK, Integer.BYTES).putInt(after).array();
+    }
+
+    /** Whether this is an entry that a front of the group could have made. */
+    public static boolean isClaims(byte[] entry, int group) {
+        if (entry.length < HEADER_BYTES || entry[0] != VERSION || entry[1] != CLAIMS) {
+            return false;
+        }
+        Decoded read = new Decoded();
+        try {
+            read.read(ByteBuffer.wrap(entry));
+        } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
+            return false;
+        }
+        return IntStream.range(0, read.runs)
+                .allMatch(run -> read.depths[run] <= Depth.MOST && HomeId.ledgerGroup(read.boxes[run]) == group);
     }
 
     private static ByteBuffer begin(byte kind, int bodyBytes) {

@@ -7,6 +7,7 @@ import hearthcast.box.receipts.FileReceiptStore;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Server;
 import hearthcast.lab.bench.ledger.LedgerBench;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
@@ -56,6 +57,17 @@ class LedgerClusterTest extends LedgerStories {
         credit(ANN, 0);
         credit(ANN, 2);
         assertThat(ledger("export")).containsExactly(HEADER, ANN + ",3,3000");
+    }
+
+    @Test
+    void aBoxThatReachesOnlyAFollowerIsCreditedOnce() throws Exception {
+        start(1);
+        for (Server replica : cluster.spec().ledgers()) {
+            for (int number : List.of(replica.index(), 5)) {
+                assertThat(submit(receipt(ANN, number), keys, List.of(replica))).isEqualTo(Verdict.CREDITED);
+            }
+        }
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
     }
 
     @Test

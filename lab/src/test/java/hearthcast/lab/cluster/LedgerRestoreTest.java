@@ -10,6 +10,7 @@ import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -17,8 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerRestoreTest extends LedgerStories {
     /**
@@ -58,8 +64,9 @@ class LedgerRestoreTest extends LedgerStories {
         assertThat(ledger("export")).containsExactly(HEADER, ANN + ",4,4000");
     }
 
-    @Test
-    void aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked(boolean isOf050) throws Exception {
         start(1);
         credit(ANN, 0);
         String monday = backup("monday");
@@ -67,9 +74,16 @@ class LedgerRestoreTest extends LedgerStories {
         String tuesday = backup("tuesday");
         restoreOnEachHost(monday);
         ledger("reconcile", "--nothing-paid");
-        credit(ANN, 2);
+        if (!isOf050) {
+            credit(ANN, 2);
+        }
         ledger("close", "2027-01");
         Files.delete(cluster.payoutsDir().resolve("latest.backup"));
+        if (isOf050) {
+            cutAfterItsRow(cluster.payoutsDir().resolve("2027-01.zip"));
+            restoreOnEachHost(monday);
+            ledger("reconcile", "--paid", "2027-01", "--accept-replays");
+        }
         restoreOnEachHost(tuesday);
 
         assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
@@ -338,5 +352,15 @@ class LedgerRestoreTest extends LedgerStories {
         String file = dir.resolve(name).toString();
         ledger("backup", file);
         return file;
+    }
+
+    /** Leaves a version, a ceiling, a block of one row and the end mark, as 0.5.0 wrote them. */
+    private void cutAfterItsRow(Path payout) throws IOException {
+        try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(Files.readAllBytes(payout)));
+                ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(payout))) {
+            out.setComment("cluster " + cluster.clusterId());
+            out.putNextEntry(new ZipEntry(in.getNextEntry().getName()));
+            out.write(in.readNBytes(1 + 5 * Long.BYTES + 2 * Integer.BYTES));
+        }
     }
 }

@@ -137,9 +137,13 @@ abstract class LedgerStories {
 
     /** Sends one receipt to every replica until it is answered. */
     Verdict submit(Receipt receipt, Keyring boxKeys) throws Exception {
+        return submit(receipt, boxKeys, cluster.spec().ledgerGroup(HomeId.ledgerGroup(receipt.box())));
+    }
+
+    Verdict submit(Receipt receipt, Keyring boxKeys, List<Server> inReach) throws Exception {
         long batch = batches++;
         TestCluster.eventually("answered", () -> {
-            for (var server : cluster.spec().ledgerGroup(HomeId.ledgerGroup(receipt.box()))) {
+            for (Server server : inReach) {
                 loop.run(() -> new Submitter()
                         .send(env, server.address(), boxKeys.credentials(receipt.box()), batch, List.of(receipt)));
             }

@@ -5,6 +5,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
@@ -34,6 +35,14 @@ import org.agrona.IoUtil;
  */
 public final class LedgerClient implements AutoCloseable {
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+    /** {@link Periods} as any release sends them. */
+    record Listed(List<Periods.Closed> closed, List<String> forgotten, boolean inDoubt, Optional<Moment> began) {
+        Periods periods() {
+            return began.map(moment -> new Periods(closed, forgotten, inDoubt, moment))
+                    .orElseGet(() -> new Periods(closed, forgotten, inDoubt));
+        }
+    }
 
     private final UUID clusterId;
     private final AdminClient admin;
@@ -123,7 +132,9 @@ public final class LedgerClient implements AutoCloseable {
     }
 
     Periods periods(int group) throws IOException {
-        return groups.get(group).call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Periods.class));
+        return groups.get(group)
+                .call(leader -> admin.get(leader, LedgerRoutes.PERIODS, Listed.class))
+                .periods();
     }
 
     /** Does nothing unless the group has closed exactly {@code after} periods. */
@@ -150,6 +161,17 @@ public final class LedgerClient implements AutoCloseable {
                 + theirs.names().size();
         for (Records piece : closed.split(LedgerRoutes.MAX_ADOPT_BYTES)) {
             groups.get(group).callAgain(leader -> admin.send(leader, "POST", path, piece.encode()));
+        }
+    }
+
+    /** What a restored group holds open from before its restore. */
+    List<Earned> openAtRestore(int group) throws IOException {
+        Path scratch = Files.createTempFile("hearthcast-accounts-", null);
+        try (InputStream in = new BufferedInputStream(
+                Files.newInputStream(groups.get(group).download(LedgerRoutes.BACKUP, scratch)))) {
+            return new AccountsFormat.Reader(in).preamble().doubt().open();
+        } finally {
+            Files.delete(scratch);
         }
     }
 

@@ -9,9 +9,11 @@ import hearthcast.common.process.Health;
 import hearthcast.core.ledger.LedgerEntry;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -151,16 +153,33 @@ final class LedgerGroup {
 
     /** Takes a long reply at full speed, so that the leader never waits for whoever reads the result. */
     Path download(String path, Path to) throws IOException {
-        return call(leader -> {
-            try (InputStream in = admin.open(leader, path);
-                    OutputStream out = Files.newOutputStream(to)) {
-                byte[] buffer = new byte[COPY_BYTES];
-                for (int read = readOrGiveUp(in, buffer); read > 0; read = readOrGiveUp(in, buffer)) {
-                    out.write(buffer, 0, read);
+        try (FileChannel out = FileChannel.open(to, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            out.truncate(call(leader -> {
+                try (InputStream in = admin.open(leader, path)) {
+                    byte[] buffer = new byte[COPY_BYTES];
+                    long size = 0;
+                    for (int read = readOrGiveUp(in, buffer); read > 0; read = readOrGiveUp(in, buffer)) {
+                        write(ByteBuffer.wrap(buffer, 0, read), out, size);
+                        size += read;
+                    }
+                    return size;
                 }
-            }
+            }));
             return to;
-        });
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot write " + to + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Unchecked, or this host's fault would pass for the leader's. */
+    private static void write(ByteBuffer bytes, FileChannel out, long at) {
+        try {
+            while (bytes.hasRemaining()) {
+                out.write(bytes, at + bytes.position());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
     }
 
     private static int readOrGiveUp(InputStream in, byte[] buffer) throws IOException {

@@ -26,7 +26,7 @@ import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** The operator's calls on one replica. Only the leader answers those that read or change the accounts. */
+/** The calls of the operator and of followers on one replica. Only the leader answers those that read or change the accounts. */
 final class LedgerRoutes {
     static final String HEALTH = "/ledger/v1/health";
     static final String BALANCE = "/ledger/v1/balance";
@@ -34,6 +34,7 @@ final class LedgerRoutes {
     static final String PERIODS = "/ledger/v2/periods";
     static final String STANDING = "/ledger/v4/standing";
     static final String CLOSE = "/ledger/v6/close";
+    static final String CLAIMS = "/ledger/v6/claims";
     static final String ADOPT = "/ledger/v5/adopt";
     static final String SETTLE = "/ledger/v6/settle";
     static final String ROLL_BACK = "/ledger/v5/roll-back";
@@ -67,6 +68,7 @@ final class LedgerRoutes {
         admin.route("GET", BALANCE, Access.ADMIN, this::balance);
         admin.route("GET", EXPORT, Access.ADMIN, this::export);
         admin.route("GET", PERIODS, Access.ADMIN, _ -> AdminReply.json(read(Accounts::periods)));
+        admin.route("POST", CLAIMS, Access.SERVER, Replica.MAX_COMMAND_BYTES, this::claims);
         admin.route("POST", CLOSE, Access.ADMIN, this::close);
         admin.route("GET", STANDING, Access.ADMIN, _ -> AdminReply.json(read(Accounts::standing)));
         admin.route("POST", ADOPT, Access.ADMIN, MAX_ADOPT_BYTES, this::adopt);
@@ -137,6 +139,14 @@ final class LedgerRoutes {
             throw new BadInput("the ledger has closed " + Periods.MAX_CLOSED + " periods, which is its limit");
         }
         return AdminReply.empty();
+    }
+
+    /** From a follower's front. An entry that a replica cannot apply would stop all three for good. */
+    private AdminReply claims(AdminRequest request) throws IOException {
+        if (request.number("group") != group || !LedgerEntry.isClaims(request.body(), group)) {
+            throw new BadInput("the body is not a series of claims for ledger group " + group);
+        }
+        return AdminReply.bytes(await(replica.submit(request.body())));
     }
 
     private AdminReply settle(AdminRequest request) throws IOException {

@@ -19,6 +19,7 @@ import hearthcast.transport.net.LoopEnv;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ public final class LedgerServer implements AutoCloseable {
     private static final int MAX_FRONTS = 8;
 
     private static final long DUTY_EVERY_MS = 500;
+    private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
 
     private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -103,11 +105,18 @@ public final class LedgerServer implements AutoCloseable {
         directory.awaitListed();
         listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
-        KeyCensus census = new KeyCensus(directory, own(AdminClient.server(cluster)));
+        AdminClient client = own(AdminClient.server(cluster));
+        KeyCensus census = new KeyCensus(directory, client);
+        ReplicaLog.Relay relay = (leader, entry) -> client.withTimeout(RELAY_TIMEOUT)
+                .send(
+                        directory.spec().ledgerGroup(group).get(leader),
+                        "POST",
+                        LedgerRoutes.CLAIMS + "?group=" + group,
+                        entry);
         repeat("ledger-keys", census::refresh);
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
-            startFront(number, me, replica, keys, census::hasEveryKey, metrics);
+            startFront(number, me, replica, relay, keys, census::hasEveryKey, metrics);
         }
         admin.ready();
     }
@@ -116,6 +125,7 @@ public final class LedgerServer implements AutoCloseable {
             int number,
             Server me,
             Replica replica,
+            ReplicaLog.Relay relay,
             Supplier<Keyring> keys,
             BooleanSupplier hasEveryKey,
             LedgerMetrics metrics) {
@@ -123,7 +133,7 @@ public final class LedgerServer implements AutoCloseable {
         DatagramSocket socket =
                 own(me.answering(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port())))));
         LoopEnv env = new LoopEnv(loop, socket);
-        ReplicaLog log = new ReplicaLog(replica, loop);
+        ReplicaLog log = new ReplicaLog(replica, relay, loop);
         Front front = new Front(
                 env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, hasEveryKey, log);
         metrics.watch(number, front, log);

@@ -3,22 +3,29 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.process.Pause;
+import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
 import org.slf4j.LoggerFactory;
 
 /** The closed periods that a cluster folder holds, one file each. They outlast the ledger's memory and its disks. */
 final class PayoutFiles {
     private static final String SUFFIX = ".zip";
+    private static final Duration LOCK_PAUSE = Duration.ofMillis(50);
+
+    /** Many times what the close of a full ledger takes. */
+    private static final Duration TURN_PATIENCE = Duration.ofMinutes(10);
 
     interface Work {
         void run() throws IOException;
@@ -69,11 +76,20 @@ final class PayoutFiles {
 
     /** Waits until no other close uses this folder, so that an earlier one's backup never replaces a later one's. */
     void whileLocked(Work work) throws IOException {
+        whileLocked(TURN_PATIENCE, work);
+    }
+
+    void whileLocked(Duration patience, Work work) throws IOException {
         // The kernel's lock is the whole process's, and closing any descriptor of the file lets go of it.
         synchronized (PayoutFiles.class) {
-            try (FileChannel channel = FileChannel.open(
-                            folder.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                    FileLock _ = channel.lock()) {
+            try (FileChannel channel =
+                    FileChannel.open(folder.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                for (long startNs = System.nanoTime(); channel.tryLock() == null; Pause.of(LOCK_PAUSE)) {
+                    if (System.nanoTime() - startNs >= patience.toNanos()) {
+                        throw new IOException("another `hearthcast ledger close` is still using " + folder
+                                + ": let it finish or end it, and run this again");
+                    }
+                }
                 work.run();
             }
         }
@@ -113,12 +129,28 @@ final class PayoutFiles {
 
     /** Empty unless the period's file is here, and tells it. */
     Optional<BalanceStream.Ending> ending(String name, int group) {
-        if (!has(name)
-                || !Archive.PAYOUT.isStamped(cluster, file(name))
-                || !Archive.PAYOUT.verify(file(name)).contains(group)) {
-            return Optional.empty();
+        return holds(name, group)
+                ? Archive.PAYOUT.read(file(name), group, BalanceStream::readEnding)
+                : Optional.empty();
+    }
+
+    boolean holds(String name, int group) {
+        return has(name)
+                && Archive.PAYOUT.isStamped(cluster, file(name))
+                && Archive.PAYOUT.verify(file(name)).contains(group);
+    }
+
+    /** Whether these periods, which it {@link #holds}, together credited each box with at least so much. */
+    boolean cover(List<String> names, int group, List<Earned> credit) {
+        Long2LongHashMap paid = new Long2LongHashMap(-1);
+        for (String name : names) {
+            Archive.PAYOUT.read(file(name), group, entry -> {
+                BalanceStream.read(
+                        entry, (row, _) -> paid.put(row.box(), paid.getOrDefault(row.box(), 0) + row.bytes()));
+                return group;
+            });
         }
-        return Archive.PAYOUT.read(file(name), group, BalanceStream::readEnding);
+        return credit.stream().allMatch(earned -> earned.bytes() <= paid.getOrDefault(earned.box(), 0));
     }
 
     void requireWritable() throws IOException {

@@ -17,7 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells groups of the periods that were closed after their backups. Credit counts as paid only on the evidence of the
@@ -179,12 +179,7 @@ public final class Reconciliation {
         }
 
         if (!word.acceptsLoss() && ours.basis().unchecked().isEmpty()) {
-            requirePaid(
-                    group,
-                    unproven,
-                    () -> adopts
-                            ? latest.history(group)
-                            : groups.get(group).basis().history());
+            requirePaid(group, unproven, groups.get(group), adopts ? latest : null);
         }
         Moment ended = lastEnd(group, ours, unproven, hasEvidence ? latest.periods(group) : Periods.NONE);
         Settlement told = new Settlement(
@@ -203,13 +198,23 @@ public final class Reconciliation {
         return news;
     }
 
-    /** These periods are about to count as having paid all that is open. That takes one that followed from it. */
-    private void requirePaid(int group, List<String> names, Supplier<Ancestry> ours) {
-        boolean mayHavePaid = names.isEmpty()
-                || names.stream()
-                        .map(name -> files.ending(name, group))
-                        .anyMatch(end ->
-                                end.isEmpty() || ours.get().isWithin(end.get().history()));
+    /**
+     * These periods are about to count as having paid all that is open. That takes one that followed from it. A file of 0.5.0 does not
+     * say what it followed, but its rows may be too small.
+     */
+    private void requirePaid(int group, List<String> names, GroupStanding ours, @Nullable LatestClose adopted)
+            throws IOException {
+        if (names.isEmpty() || !names.stream().allMatch(name -> files.holds(name, group))) {
+            return;
+        }
+        Ancestry history = adopted == null ? ours.basis().history() : adopted.history(group);
+        List<BalanceStream.Ending> endings = names.stream()
+                .flatMap(name -> files.ending(name, group).stream())
+                .toList();
+        boolean mayHavePaid = endings.stream().anyMatch(end -> history.isWithin(end.history()))
+                || (endings.size() < names.size()
+                        && files.cover(
+                                names, group, adopted == null ? ledger.openAtRestore(group) : adopted.open(group)));
         if (!mayHavePaid) {
             throw new BadInput(files.file(names.getLast())
                     + " was closed after the restore of another backup, and did not pay all that ledger group "

@@ -11,6 +11,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Health;
 import hearthcast.common.process.Resources;
+import hearthcast.core.ledger.Periods;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
@@ -21,7 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class LedgerGroupTest {
@@ -45,13 +50,68 @@ class LedgerGroupTest {
         }
     }
 
-    private static void serve(Resources running, ClusterDir dir, Server replica, Health.State state)
+    @Test
+    void thePeriodsOfRelease050AreRead(@TempDir Path folder) throws Exception {
+        ClusterDir dir = NewCluster.init(folder, TestCluster.builder().build());
+        List<Periods.Closed> closed = List.of(new Periods.Closed("2027-01", 5, 1));
+        try (Resources running = new Resources()) {
+            serve(running, dir, dir.spec().ledgers().getFirst(), Health.State.LEADER)
+                    .route(
+                            "GET",
+                            LedgerRoutes.PERIODS,
+                            Access.ADMIN,
+                            _ -> AdminReply.json(Map.of("closed", closed, "forgotten", List.of(), "inDoubt", false)));
+
+            assertThat(running.add(new LedgerClient(dir)).periods())
+                    .containsExactly(new Periods(closed, List.of(), false));
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFullDiskOnThisHostIsNotBlamedOnTheLedger(@TempDir Path folder) throws Exception {
+        ClusterDir dir = NewCluster.init(folder, TestCluster.builder().build());
+        try (Resources running = new Resources()) {
+            serve(running, dir, dir.spec().ledgers().getFirst(), Health.State.LEADER);
+            LedgerGroup group =
+                    new LedgerGroup(0, dir.spec(), running.add(AdminClient.operator(dir)), Duration.ofSeconds(30));
+
+            assertThatThrownBy(() -> group.download(LedgerRoutes.HEALTH, Path.of("/dev/full")))
+                    .hasMessageStartingWith("cannot write /dev/full");
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aCloseGivesUpOnOneThatIsPaused(@TempDir Path folder) throws Exception {
+        ClusterDir dir = NewCluster.init(folder, TestCluster.builder().build());
+        PayoutFiles files = new PayoutFiles(dir);
+        files.requireWritable();
+        String holdsLock =
+                "import fcntl, sys; f = open(sys.argv[1], 'w'); fcntl.lockf(f, fcntl.LOCK_EX); print(flush=True); sys.stdin.read()";
+        Process paused = new ProcessBuilder(
+                        "python3",
+                        "-c",
+                        holdsLock,
+                        dir.payoutsDir().resolve(".lock").toString())
+                .start();
+        try {
+            assertThat(paused.getInputStream().read()).isEqualTo('\n');
+            assertThatThrownBy(() -> files.whileLocked(Duration.ZERO, () -> {})).hasMessageContaining("is still using");
+        } finally {
+            paused.destroyForcibly().waitFor();
+        }
+        files.whileLocked(Duration.ZERO, () -> {});
+    }
+
+    private static AdminServer serve(Resources running, ClusterDir dir, Server replica, Health.State state)
             throws IOException {
-        running.add(AdminServer.start(dir, replica))
-                .route(
-                        "GET",
-                        LedgerRoutes.HEALTH,
-                        Access.ADMIN,
-                        _ -> AdminReply.json(new Health(state, "", 2, 1, 0, 0, 0, 0)));
+        AdminServer admin = running.add(AdminServer.start(dir, replica));
+        admin.route(
+                "GET",
+                LedgerRoutes.HEALTH,
+                Access.ADMIN,
+                _ -> AdminReply.json(new Health(state, "", 2, 1, 0, 0, 0, 0)));
+        return admin;
     }
 }
