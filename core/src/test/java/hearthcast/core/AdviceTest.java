@@ -202,6 +202,32 @@ class AdviceTest {
         assertThat(two.asks).isEqualTo(Math.ceilDiv(SEGMENTS, Shelf.RUN));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRungThatAPlayerOnlyTriedIsKeptOnlyIfTheTopCannotBeHad(boolean isTopToBeHad) {
+        Stage cold = new Stage(SHARD_A);
+        cold.catalog = Stage.ladder(SEGMENTS);
+        cold.shard(SHARD_A);
+        cold.origin(50_000_000);
+        cold.transport.script = transfer ->
+                transfer.flow(isTopToBeHad || SegmentKey.track(transfer.ticket.segment()) == 1 ? 10_000_000 : 20_000);
+        Home mpv = cold.viewer(50);
+        mpv.readAhead(32_000_000);
+        cold.runMs(2_000);
+        for (int sequence = 0; sequence < 2; sequence++) {
+            mpv.request(Stage.LOW + sequence, 4_000_000, sequence == 0, false, new Ending());
+            cold.runMs(2_000);
+        }
+
+        for (int sequence = 2; sequence < 12; sequence++) {
+            Ending any = Ending.request(mpv, SEGMENT + sequence);
+            while (any.ends.isEmpty()) {
+                cold.runMs(10);
+            }
+            assertThat(any.played).isEqualTo((isTopToBeHad ? SEGMENT : Stage.LOW) + sequence);
+        }
+    }
+
     @Test
     void aPatientPlayersSegmentIsAsUrgentAsAnyOthers() {
         viewer.request(SegmentKey.of(0, 1, 0), 20_000_000, false, false, new Ending());

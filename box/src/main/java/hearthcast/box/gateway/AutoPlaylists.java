@@ -18,6 +18,12 @@ import java.util.stream.Stream;
 final class AutoPlaylists {
     private static final Pattern BANDWIDTH = Pattern.compile("(?<=[:,]\\s?(?:AVERAGE-)?BANDWIDTH=)[0-9]+");
 
+    /**
+     * Gives the stream's map a URL of its own. Its segments leave another rung's initialisation in the decoder, and Shaka Player
+     * would not load the top rung's again on moving there.
+     */
+    private static final String OWN_MAP = "hearthcast-auto=map";
+
     private AutoPlaylists() {}
 
     /** @param ladder its top track, or -1 */
@@ -97,10 +103,15 @@ final class AutoPlaylists {
                 case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
                 default -> {}
             }
-            boolean isOurs = line.isUri() && Uris.isPlainRelative(line.text().strip());
-            boolean canBeSent = !isRange && !(isMp4 && isEncrypted) && player.takesMixedRungs(isMp4);
-            text.append(isOurs && canBeSent ? automatic(line.text()) : line.text())
-                    .append('\n');
+            String uri = Objects.requireNonNullElse(line.uri(), "");
+            boolean isOurs = Uris.isPlainRelative(uri) && player.takesMixedRungs(isMp4);
+            if (isOurs && line.tag().equals("EXT-X-MAP")) {
+                text.append(line.withUri(Uris.withQuery(uri, OWN_MAP)).text());
+            } else {
+                boolean canBeSent = line.isUri() && !isRange && !(isMp4 && isEncrypted);
+                text.append(isOurs && canBeSent ? automatic(uri) : line.text());
+            }
+            text.append('\n');
             isRange &= !line.isUri();
         }
         return Document.of(text.toString());

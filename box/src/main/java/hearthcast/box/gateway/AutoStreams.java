@@ -71,10 +71,14 @@ final class AutoStreams {
             List<Piece> pieces = lower == null
                     ? top.pieces()
                     : Objects.requireNonNull(rungs.index().files().get(lower));
-            // The gateway cannot tell which rung a player had last, so every segment of an MP4 brings its
-            // initialisation.
+            List<Piece> map = titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
+                    ? rungs.initialization(pieces.getFirst().track(), lower == null ? name : lower)
+                    : List.of();
+            if (map == null) {
+                return new Found.Nothing("this segment has left the live window");
+            }
             ByteArrayOutputStream initialization = new ByteArrayOutputStream();
-            for (Piece part : rungs.initialization(pieces.getFirst().track(), lower == null ? name : lower)) {
+            for (Piece part : map) {
                 initialization.writeBytes(top.playback().initialization(part, request, room));
             }
             return new Found.Chosen(

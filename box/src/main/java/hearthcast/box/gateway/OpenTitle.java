@@ -39,6 +39,7 @@ final class OpenTitle {
     private final Playback playback;
     private final Map<String, ShownMpd> mpds;
     private final EdgeLag lag;
+    private final Mixture mixture = new Mixture();
     private final LongSupplier clockNs;
 
     private final ReentrantLock refreshing = new ReentrantLock();
@@ -95,6 +96,10 @@ final class OpenTitle {
 
     Playback playback() {
         return playback;
+    }
+
+    Mixture mixture() {
+        return mixture;
     }
 
     long heapBytes() {

@@ -3,11 +3,14 @@ package hearthcast.box.gateway;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.Title;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,13 +75,14 @@ record Rungs(Title title, TitleIndex index) {
                 .orElse(List.of());
     }
 
-    /** The name of the file that is just this segment. */
+    /** The name of the file that is just this segment. One from an earlier publisher was not compared, and has none. */
     @Nullable
     String nameOf(long segment) {
         for (var file : index.files().entrySet()) {
             List<Piece> pieces = file.getValue();
             if (pieces.size() == 1
                     && pieces.getFirst().key(title.id()) == segment
+                    && pieces.getFirst().edition() == Piece.OWN
                     && pieces.getFirst().offset() == 0) {
                 return file.getKey();
             }
@@ -88,8 +92,10 @@ record Rungs(Title title, TitleIndex index) {
 
     /**
      * The pieces of a segment's initialisation, if it has one, by the playlist that lists it. A live playlist's last segment does
-     * not tell its track, since that may be an advert or a gap. One that has just left its playlist has the oldest.
+     * not tell its track, since that may be an advert or a gap. One that has just left its playlist has the oldest, and null
+     * if its own may have left too.
      */
+    @Nullable
     List<Piece> initialization(int track, String name) {
         List<Piece> oldest = List.of();
         for (var entry : index.playlists().entrySet()) {
@@ -108,7 +114,18 @@ record Rungs(Title title, TitleIndex index) {
                 oldest = file(playlist, lineAt(text, first));
             }
         }
-        return oldest;
+        return oldest.isEmpty() || !hasAssetLeft() ? oldest : null;
+    }
+
+    /** A file stays in the index for as long as the segments that left with it. */
+    private boolean hasAssetLeft() {
+        Set<String> named = index.playlists().entrySet().stream()
+                .flatMap(playlist -> PlaylistLine.split(playlist.getValue()).stream()
+                        .map(line -> resolve(playlist.getKey(), Objects.requireNonNullElse(line.uri(), ""))))
+                .collect(Collectors.toSet());
+        return index.files().entrySet().stream()
+                .anyMatch(file -> !named.contains(file.getKey())
+                        && file.getValue().stream().anyMatch(piece -> piece.track() < TrackLayout.FIRST_MEDIA_TRACK));
     }
 
     private boolean beginsOn(int track, String playlist, String text) {

@@ -9,15 +9,21 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.format.Framing;
+import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveEnv;
 import hearthcast.server.publish.LiveStream;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +103,97 @@ class AutoStreamTest {
         assertThat(chosen).hasSize(SEGMENTS + 1);
         assertThat(cluster.get(chosen.get(1)).body()).isEqualTo(files("v1/init_1.mp4", "v1/1.seg"));
         assertThat(cluster.get(chosen.get(2)).body()).isEqualTo(files("v0/init_0.mp4", "v0/2.seg"));
+    }
+
+    @Test
+    void aSegmentThatHasLeftWithItsInitializationGetsNoOther() throws Exception {
+        encode(MP4 + " -hls_flags omit_endlist");
+        LiveStream stream = new LiveStream(folder.resolve("master.m3u8"), 60_000, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        stream.poll(cluster, 1_000_000);
+        for (int rung = 0; rung < 2; rung++) {
+            Files.write(folder.resolve("v" + rung + "/later.mp4"), files("v0/init_0.mp4", "v1/init_1.mp4"));
+        }
+        for (int last = SEGMENTS; last < 2 * SEGMENTS; last++) {
+            for (int rung = 0; rung < 2; rung++) {
+                Files.write(folder.resolve("v" + rung + "/" + last + ".seg"), files("v" + rung + "/3.seg"));
+                String earlier = "init_" + rung + ".mp4";
+                list(
+                        rung,
+                        last - SEGMENTS + 1,
+                        n -> "#EXT-X-MAP:URI=\"" + (n < SEGMENTS ? earlier : "later.mp4") + "\"\n#EXTINF:1,\n" + n
+                                + ".seg");
+            }
+            stream.poll(cluster, 1_000_000 + 1_000L * (last - SEGMENTS + 1));
+            cluster.get("tv/v0/hearthcast-auto-index.m3u8");
+            if (last == SEGMENTS) {
+                assertThat(cluster.get("tv/v0/hearthcast-auto-0.seg").body())
+                        .isEqualTo(files("v0/init_0.mp4", "v0/0.seg"));
+            }
+        }
+
+        assertThat(cluster.text("tv/v0/index.m3u8")).doesNotContain("init_0");
+        assertThat(cluster.get("tv/v0/3.seg").statusCode()).isEqualTo(200);
+        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void rungsThatWereOutOfStepAreNotMixedThoughTheirNextRunFits() throws Exception {
+        encode(3 * SEGMENTS, "-hls_flags omit_endlist");
+        list(0, 100, n -> "#EXTINF:1,\n" + (n - 100) + ".seg");
+        list(1, 200, n -> "#EXTINF:1,\n" + (n - 200 + SEGMENTS) + ".seg");
+        LiveEnv env = new LiveEnv(InstantSource.system(), Runnable::run);
+        LiveStream stream = new LiveStream(Input.of(folder.resolve("master.m3u8")), 60_000, env, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        stream.poll(cluster, 1_000_000);
+        list(0, 104, n -> "#EXTINF:1,\n" + (111 - n) + ".seg");
+        stream.poll(cluster, 1_001_000);
+        for (int rung = 0; rung < 2; rung++) {
+            list(rung, 0, n -> "#EXTINF:1,\n" + (n + 2 * SEGMENTS) + ".seg");
+        }
+        for (int turn = 0; turn < 20; turn++) {
+            stream.poll(cluster, 1_002_000 + 400 * turn);
+        }
+        cluster.isLate = segment -> SegmentKey.track(segment) == TrackLayout.FIRST_MEDIA_TRACK;
+
+        assertThat(cluster.titles.get("tv").rungsBelow(TrackLayout.FIRST_MEDIA_TRACK))
+                .isOne();
+        assertThat(cluster.get("tv/v0/hearthcast-auto-4.seg").body()).isEqualTo(files("v0/4.seg"));
+    }
+
+    @Test
+    void aLiveLadderThatStopsFittingBringsOneMoreInitializationAndThenNone() throws Exception {
+        encode(2 * SEGMENTS, MP4 + " -g 1000 -force_key_frames 1,2,3,4 -hls_flags split_by_time+omit_endlist");
+        LiveStream stream = new LiveStream(folder.resolve("master.m3u8"), 60_000, _ -> {});
+        listMp4(0);
+        stream.start(cluster, "tv", 1_000_000);
+        stream.poll(cluster, 1_000_000);
+        cluster.isLate = AutoStreamTest::isShort;
+        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").body()).isEqualTo(files("v1/init_1.mp4", "v1/3.seg"));
+
+        listMp4(3);
+        stream.poll(cluster, 1_003_000);
+        cluster.get("tv/v0/hearthcast-auto-index.m3u8");
+
+        assertThat(cluster.get("tv/v0/hearthcast-auto-4.seg").body()).isEqualTo(files("v0/init_0.mp4", "v0/4.seg"));
+        assertThat(cluster.get("tv/v0/hearthcast-auto-5.seg").body()).isEqualTo(files("v0/5.seg"));
+        assertThat(cluster.get("tv/v0/hearthcast-auto-6.seg").body()).isEqualTo(files("v0/6.seg"));
+        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").body())
+                .as("after a seek")
+                .isEqualTo(files("v0/init_0.mp4", "v0/3.seg"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-bf 2 -x264-params open-gop=0, 3",
+        "-bf 2 -x264-params open-gop=1, 2",
+        "-c:v libx265 -x265-params open-gop=0:scenecut=0:pools=1:log-level=0, 3",
+        "-c:v libx265 -x265-params open-gop=1:scenecut=0:pools=1:log-level=0, 2",
+        "-c:v libvpx-vp9 -deadline realtime -c:a ac3 -ar 48000 -b:a 64k, 3"
+    })
+    void anMp4IsMixedOnlyIfNoPictureRefersToTheSegmentBefore(String options, int variants) throws Exception {
+        publish(MP4 + " " + options);
+        assertThat(links("show/master.m3u8", PAGE)).hasSize(variants);
     }
 
     @Test
@@ -285,6 +382,24 @@ class AutoStreamTest {
         encode(options);
         cluster.publish(folder.resolve("master.m3u8"), "show");
         cluster.refuses = AutoStreamTest::isShort;
+    }
+
+    private void list(int rung, int first, IntFunction<String> entry) throws Exception {
+        Files.writeString(
+                folder.resolve("v" + rung + "/index.m3u8"),
+                IntStream.range(first, first + SEGMENTS)
+                        .mapToObj(entry)
+                        .collect(Collectors.joining(
+                                "\n",
+                                "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:" + first + "\n",
+                                "\n")));
+    }
+
+    private void listMp4(int first) throws Exception {
+        for (int rung = 0; rung < 2; rung++) {
+            String map = "#EXT-X-MAP:URI=\"init_" + rung + ".mp4\"\n";
+            list(rung, first, n -> (n == first ? map : "") + "#EXTINF:1,\n" + n + ".seg");
+        }
     }
 
     private void append(String playlist, String lines) throws Exception {

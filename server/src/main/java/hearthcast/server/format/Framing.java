@@ -5,11 +5,13 @@ import static hearthcast.server.format.Containers.PID;
 import static hearthcast.server.format.Containers.number;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import hearthcast.server.format.Containers.Box;
+import hearthcast.common.io.Crc;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -29,17 +31,14 @@ public record Framing(List<String> parts) {
     /** An ADTS header's profile, sampling rate and channels, in its third and fourth bytes. */
     private static final int AAC_FORMAT = 0xfdc0;
 
-    /** Flags of an MP4's run of samples, each for a field of four bytes. */
-    private static final int FIELDS_BEFORE_DELAY = 0x705;
-
-    private static final int HAS_DELAYS = 0x800;
+    private static final Set<Long> USUAL_PROFILES = Set.of(66L, 77L, 100L);
 
     private static final Pattern PARAMETER_SET = Pattern.compile("\\x00\\x00\\x01[\\x27\\x47\\x67]");
     private static final Pattern KEY_FRAME = Pattern.compile("\\x00\\x00\\x01[\\x25\\x45\\x65]");
 
     /** That of a segment which begins with these bytes. Its initialisation is empty if it has none. */
     public static Optional<Framing> of(byte[] head, byte[] initialization) {
-        List<String> parts = initialization.length > 0 ? ofFragment(head, initialization) : ofPackets(head);
+        List<String> parts = initialization.length > 0 ? FragmentFraming.of(head, initialization) : ofPackets(head);
         return parts.isEmpty() || parts.contains("") ? Optional.empty() : Optional.of(new Framing(parts));
     }
 
@@ -50,40 +49,13 @@ public record Framing(List<String> parts) {
         return new Framing(more);
     }
 
-    /** Each segment is sent with its own initialisation, but hls.js goes on reading times by the playlist's. */
-    private static List<String> ofFragment(byte[] head, byte[] initialization) {
-        List<String> parts = new ArrayList<>();
-        parts.add(Containers.startMs(head, initialization).stream()
-                .mapToObj(decodedMs -> decodedMs + " " + delays(head))
-                .findAny()
-                .orElse(""));
-        Box.of(initialization).find("moov", "trak").map(Framing::ofTrack).forEach(parts::add);
-        return parts.size() > 1 ? parts : List.of();
+    public int checksum() {
+        return Crc.of(String.join("\n", parts).getBytes(ISO_8859_1));
     }
 
-    /** How long after its decoding each track's first sample is shown (ISO/IEC 14496-12, 8.8.8). B-frames make it longer. */
-    private static List<Long> delays(byte[] head) {
-        return Box.of(head)
-                .find("moof")
-                .limit(1)
-                .flatMap(fragment -> fragment.find("traf"))
-                .flatMap(track -> track.find("trun").limit(1))
-                .map(run -> {
-                    long flags = number(head, run.start(), 4);
-                    int at = run.start() + 8 + 4 * Long.bitCount(flags & FIELDS_BEFORE_DELAY);
-                    return (flags & HAS_DELAYS) == 0 ? 0 : number(head, at, 4);
-                })
-                .toList();
-    }
-
-    private static String ofTrack(Box track) {
-        return track.find("mdia", "minf", "stbl", "stsd")
-                .map(samples -> Containers.typeAt(samples.bytes(), samples.start() + 8))
-                .filter(codec -> !codec.isEmpty() && !codec.startsWith("enc"))
-                .map(codec ->
-                        codec + " " + track.field(12, 20, 4, "tkhd") + " " + track.field(12, 20, 4, "mdia", "mdhd"))
-                .findFirst()
-                .orElse("");
+    /** H.264's profiles up to High all have 8 bits and the same chroma. */
+    static String ofProfile(long profile) {
+        return USUAL_PROFILES.contains(profile) ? "usual" : Long.toString(profile);
     }
 
     /** The streams of the last programme in the tables (ISO/IEC 13818-1, 2.4.4). HLS allows only one. */
@@ -102,19 +74,22 @@ public record Framing(List<String> parts) {
 
     private static String ofStream(int type, byte[] pes) {
         int payload = 9 + (int) number(pes, 8, 1);
+        // When it is shown or heard, and when decoded. A rung without B-frames is decoded later than one with them.
+        long flags = number(pes, 7, 1);
+        boolean isTimed = (flags & 0x80) != 0;
+        String times = number(pes, 9, 5) + " " + ((flags & 0x40) == 0 ? 0 : number(pes, 14, 5));
         return switch (type) {
             case H264 -> {
                 String text = new String(pes, ISO_8859_1);
-                boolean standsAlone = PARAMETER_SET.matcher(text).find()
-                        && KEY_FRAME.matcher(text).find();
-                // When it is shown, and when decoded. A rung without B-frames is decoded later than one with them.
-                long flags = number(pes, 7, 1);
-                yield standsAlone && (flags & 0x80) != 0
-                        ? "H.264 " + number(pes, 9, 5) + " " + ((flags & 0x40) == 0 ? 0 : number(pes, 14, 5))
+                Matcher parameters = PARAMETER_SET.matcher(text);
+                yield isTimed && parameters.find() && KEY_FRAME.matcher(text).find()
+                        ? "H.264 " + ofProfile(number(pes, parameters.end(), 1)) + " " + times
                         : "";
             }
             case AAC ->
-                number(pes, payload, 2) >> 4 == 0xfff ? "AAC " + (number(pes, payload + 2, 2) & AAC_FORMAT) : "";
+                isTimed && number(pes, payload, 2) >> 4 == 0xfff
+                        ? "AAC " + (number(pes, payload + 2, 2) & AAC_FORMAT) + " " + times
+                        : "";
             case METADATA -> "ID3";
             default -> "";
         };

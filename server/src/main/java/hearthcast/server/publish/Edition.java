@@ -12,7 +12,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
-import hearthcast.server.format.Framing;
 import hearthcast.server.format.Shape;
 import hearthcast.server.publish.Locks.Lock;
 import hearthcast.server.publish.Reference.Kind;
@@ -396,7 +395,9 @@ public final class Edition {
             }
             Grade grade = rendition.grade();
             if (grade != null && segments[track] > 0) {
-                grades.put(track, new Grade(grade.kbps(), joined.getOrDefault(grade.ladder(), grade.ladder())));
+                grades.put(
+                        track,
+                        new Grade(grade.kbps(), joined.getOrDefault(grade.ladder(), grade.ladder()), grade.declared()));
             }
         }
     }
@@ -504,24 +505,23 @@ public final class Edition {
 
     /** Only HLS has automatic streams, so no other package is read for them. */
     private List<TitleIndex.Rung> rungs() {
-        List<String> playlists =
-                texts.values().stream().filter(text -> !TitleIndex.isMpd(text)).toList();
-        Seams seams = new Seams(playlists, this::head);
+        boolean isHls = !texts.values().stream().allMatch(TitleIndex::isMpd);
+        Seams seams = new Seams(this::head, access.hosts().isEmpty() ? 1 : REQUESTS_AT_ONCE);
         return new Ladder(grades)
-                .rungs((upper, lower) -> !playlists.isEmpty()
+                .rungs((upper, lower) -> isHls
                         && seams.fit(
                                 media.get(upper - TrackLayout.FIRST_MEDIA_TRACK),
                                 media.get(lower - TrackLayout.FIRST_MEDIA_TRACK)));
     }
 
     /** A key, or the beginning of a file. One that is fetched has shown already whether it is worth a request. */
-    private byte[] head(Reference reference) {
+    private byte[] head(Reference reference, int mostBytes) {
         FirstLook file = files.get(reference.path());
         if (file == null
                 || (reference.url() != null && file.shape.format() != Format.CONTAINER && reference.lock() == null)) {
             return keys.getOrDefault(reference.path(), new byte[0]);
         }
-        int length = (int) Math.min(end(reference) - reference.offset(), Framing.HEAD_BYTES);
+        int length = (int) Math.min(end(reference) - reference.offset(), mostBytes);
         return file.read(reference, new Piece(reference.offset(), length, TrackLayout.ASSET_TRACK, 0));
     }
 

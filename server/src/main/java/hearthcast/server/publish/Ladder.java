@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -28,11 +29,18 @@ record Ladder(Map<Integer, Grade> grades) {
                 .map(one -> {
                     int track = one.getKey();
                     boolean hasLower = lower(track, _ -> true) != Track.NONE;
-                    boolean allFit = lower(track, other -> !fits.test(track, other)) == Track.NONE;
+                    boolean allFit =
+                            lower(track, other -> !covers(track, other) || !fits.test(track, other)) == Track.NONE;
                     return new Rung(track, one.getValue().kbps(), hasLower, hasLower && allFit);
                 })
                 .sorted(Comparator.comparingInt(Rung::kbps).thenComparingInt(Rung::track))
                 .toList();
+    }
+
+    private boolean covers(int upper, int lower) {
+        return Objects.requireNonNull(grades.get(upper))
+                .declared()
+                .covers(Objects.requireNonNull(grades.get(lower)).declared());
     }
 
     /** The next rung below {@code track} among those that are in step with it, or {@link Track#NONE}. */

@@ -63,9 +63,6 @@ final class LiveHistory {
     /** Oldest first. */
     private final Deque<Owed> owed = new ArrayDeque<>();
 
-    /** The encoder's numbers of the segments just before a discontinuity. Each stands for its encoding (RFC 8216, 4.3.2.3). */
-    private final Set<Long> beforeBreaks = new HashSet<>();
-
     /** No file that is owed was written later, by this clock or that of the file system. */
     private long listedMs;
 
@@ -115,7 +112,6 @@ final class LiveHistory {
                         .gapBefore((int) (taken.getFirst().number - number), listed.get((int) (number - first))))
                 .toList();
         owe(
-                source,
                 earlier.stream()
                         .map(one -> new Owed(one.number, one.number, one.sequence, one.segment))
                         .toList(),
@@ -128,20 +124,13 @@ final class LiveHistory {
      *
      * @param next the encoder's number after the last that players had from that one
      */
-    void inherit(Playlist source, long next, List<Taken> taken) {
-        owe(source, window.inheritedPromises(next), taken);
+    void inherit(long next, List<Taken> taken) {
+        owe(window.inheritedPromises(next), taken);
     }
 
-    private void owe(Playlist source, List<Owed> earlier, List<Taken> taken) {
+    private void owe(List<Owed> earlier, List<Taken> taken) {
         owed.addAll(earlier);
         tellOwed();
-        long number = source.number("EXT-X-MEDIA-SEQUENCE");
-        for (Item item : source.items()) {
-            number += item.line().isUri() ? 1 : 0;
-            if (item.line().tag().equals("EXT-X-DISCONTINUITY")) {
-                beforeBreaks.add(number - 1);
-            }
-        }
         listedMs = taken.stream()
                 .flatMap(one -> Stream.ofNullable(one.stat))
                 .mapToLong(Stat::modifiedMs)
@@ -200,14 +189,12 @@ final class LiveHistory {
             failures = 0;
             most = isFetched ? FETCHED_TURN : LOCAL_TURN;
             if (file != null && content != null && isSound(file, content)) {
+                track.compare(one.sequence, segment, content.bytes());
                 // A new session may have another name for it than players were given.
                 Reference promised = Objects.requireNonNullElse(one.segment.reference(), file);
                 window.fill(
                         one.listedAs, title.files.placeEarlier(promised, content.bytes(), track.track(), one.sequence));
                 bytes += content.bytes().length;
-                if (beforeBreaks.contains(one.number)) {
-                    track.sampleEarlier(one.sequence, segment, content.bytes());
-                }
             } else {
                 title.files.fillEarlier(track.track(), one.sequence);
             }

@@ -50,7 +50,7 @@ final class LiveListing {
         for (LiveTrack track : current) {
             Grade grade = track.grade();
             if (track.hasHadSegments() && (grade != null || track.isSound())) {
-                grades.putIfAbsent(track.track(), grade == null ? new Grade(0, "") : grade);
+                grades.putIfAbsent(track.track(), grade == null ? new Grade(0, "", Declared.NOTHING) : grade);
                 graded.putIfAbsent(track.track(), track);
             }
         }

@@ -382,7 +382,7 @@ final class LivePlaylist {
         if (next < 0 && !restarted && !taken.isEmpty() && oldest < taken.getFirst().number) {
             taken = history.begin(source, oldest, taken);
         } else if (adopted && !restarted && !history.owes()) {
-            history.inherit(source, next, taken);
+            history.inherit(next, taken);
         }
         boolean hasNews = !ready.isEmpty() || window.hasUnshown();
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;

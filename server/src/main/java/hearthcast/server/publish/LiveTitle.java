@@ -42,6 +42,7 @@ final class LiveTitle {
     final LiveTimestamps timestamps;
     final LiveDates dates;
     final LiveSeams seams = new LiveSeams();
+    final LiveMixing mixing = new LiveMixing(MOST_SEGMENTS);
     final Consumer<String> notices;
     final InstantSource calendar;
 

@@ -5,7 +5,6 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.Containers;
 import hearthcast.server.format.FileRole;
-import hearthcast.server.format.Framing;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Rendition.Grade;
@@ -15,17 +14,17 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,31 +79,19 @@ final class LiveTrack {
         private @Nullable Stat checked;
         private boolean rechecked;
         final OptionalLong timestampMs;
-        private final Optional<Framing> framing;
 
-        private Taken(
-                Ready ready,
-                int sequence,
-                @Nullable Placed placed,
-                OptionalLong timestampMs,
-                Optional<Framing> framing) {
+        private Taken(Ready ready, int sequence, @Nullable Placed placed, OptionalLong timestampMs) {
             this.number = ready.number;
             this.sequence = sequence;
             this.segment = ready.segment;
             this.placed = placed;
             this.stat = ready.content == null ? null : ready.content.stat();
             this.timestampMs = timestampMs;
-            this.framing = framing;
         }
 
         /** A gap for the segment so many before this one. */
         Taken gapBefore(int back, Segment earlier) {
-            return new Taken(
-                    new Ready(number - back, earlier, null),
-                    sequence - back,
-                    null,
-                    OptionalLong.empty(),
-                    Optional.empty());
+            return new Taken(new Ready(number - back, earlier, null), sequence - back, null, OptionalLong.empty());
         }
     }
 
@@ -132,9 +119,6 @@ final class LiveTrack {
 
     private volatile boolean hasToldOfNoTimes;
     private volatile boolean hasHadSeam;
-
-    /** By sequence, one for each encoding in its {@link LiveHistory}. */
-    private final Map<Integer, Optional<Framing>> earlierFramings = new ConcurrentHashMap<>();
 
     /** Whether a file has grown after it was listed. From then on the newest one waits until another is. */
     private boolean staysBehind;
@@ -408,31 +392,27 @@ final class LiveTrack {
                 : byTimestamps(these, those);
     }
 
-    /** Whether the other's segments can take the place of its own. One that could not may stay in the window for hours. */
+    /** Whether the other's segments can take the place of its own. A seam counts even once the rung is in another ladder. */
     boolean isSeamlessWith(LiveTrack other) {
-        NavigableMap<Long, Taken> theirs = other.run;
-        boolean hasCommon = false;
-        for (Taken own : run.values()) {
-            Taken twin = theirs.get(own.number);
-            if (twin != null && twin.sequence == own.sequence && own.placed != null && twin.placed != null) {
-                hasCommon = true;
-                if (own.framing.isEmpty() || !own.framing.equals(twin.framing)) {
-                    hasHadSeam = true;
-                }
-            }
+        Grade own = grade;
+        if (own != null && !title.mixing.isFit(own.ladder())) {
+            hasHadSeam = true;
         }
-        earlierFramings.forEach((at, own) -> {
-            if (own.isEmpty() || !own.equals(other.earlierFramings.getOrDefault(at, own))) {
-                hasHadSeam = true;
-            }
-        });
-        return hasCommon && !hasHadSeam;
+        return !hasHadSeam && !hasTimeline && !Collections.disjoint(placedSequences(), other.placedSequences());
     }
 
-    /** Has a segment that was filled in behind the edge count for {@link #isSeamlessWith}. */
-    void sampleEarlier(int at, Segment segment, byte[] content) {
-        if (grade != null) {
-            earlierFramings.put(at, title.timestamps.framing(segment, content));
+    private Set<Integer> placedSequences() {
+        return run.values().stream()
+                .filter(one -> one.placed != null)
+                .map(one -> one.sequence)
+                .collect(Collectors.toSet());
+    }
+
+    /** Has a segment at this sequence count for {@link #isSeamlessWith}. */
+    void compare(int at, Segment segment, byte[] content) {
+        Grade own = grade;
+        if (own != null && title.mixing.isFit(own.ladder())) {
+            title.mixing.onSegment(own.ladder(), at, title.timestamps.framing(segment, content));
         }
     }
 
@@ -523,15 +503,13 @@ final class LiveTrack {
             }
         }
         if (ready.content == null || (grade == null && !isSound) || hasTimeline) {
-            return new Taken(ready, sequence, placed, OptionalLong.empty(), Optional.empty());
+            return new Taken(ready, sequence, placed, OptionalLong.empty());
         }
         byte[] content = ready.content.bytes();
-        return new Taken(
-                ready,
-                sequence,
-                placed,
-                title.timestamps.startMs(ready.segment, content),
-                title.timestamps.framing(ready.segment, content));
+        if (placed != null && placed.first().track() == track) {
+            compare(sequence, ready.segment, content);
+        }
+        return new Taken(ready, sequence, placed, title.timestamps.startMs(ready.segment, content));
     }
 
     /** Drops those that are older than the first one that another manifest has placed. */

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -113,15 +115,27 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
                 .filter(item -> item.lists(media))
                 .flatMap(item -> Stream.ofNullable(item.described()))
                 .map(tag -> Grade.of(
-                        PlaylistReader.wholeNumber(tag.attribute("BANDWIDTH")),
-                        "%s %s %s %b"
-                                .formatted(
-                                        path,
-                                        Ladder.codecFamilies(tag.attribute("CODECS")),
-                                        tag.attribute("VIDEO-RANGE"),
-                                        tag.attribute("RESOLUTION") == null)))
+                                PlaylistReader.wholeNumber(tag.attribute("BANDWIDTH")),
+                                "%s %s %s %b"
+                                        .formatted(
+                                                path,
+                                                Ladder.codecFamilies(tag.attribute("CODECS")),
+                                                tag.attribute("VIDEO-RANGE"),
+                                                tag.attribute("RESOLUTION") == null))
+                        .with(Declared.of(tag.attribute("CODECS"), languagesIn(tag))))
                 .min(Comparator.comparingInt(Grade::kbps))
                 .orElse(null);
+    }
+
+    /** Of the sound in a variant's own segments, which its group lists without a URI. */
+    private Set<String> languagesIn(PlaylistLine variant) {
+        return items.stream()
+                .map(Item::line)
+                .filter(line -> "AUDIO".equals(line.attribute("TYPE"))
+                        && line.uri() == null
+                        && Objects.equals(line.attribute("GROUP-ID"), variant.attribute("AUDIO")))
+                .flatMap(line -> Stream.ofNullable(line.attribute("LANGUAGE")))
+                .collect(Collectors.toSet());
     }
 
     /** Whether a multivariant playlist has this media playlist in an audio group. */

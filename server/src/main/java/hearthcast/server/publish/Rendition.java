@@ -57,11 +57,15 @@ record Rendition(
     }
 
     /** A rung's declared bandwidth, and text that is equal for rungs that a player can switch between. */
-    record Grade(int kbps, String ladder) {
+    record Grade(int kbps, String ladder, Declared declared) {
         private static final int MAX_KBPS = 1 << 30;
 
         static Grade of(long bitsPerS, String ladder) {
-            return new Grade(Math.clamp(bitsPerS / 1000, 1, MAX_KBPS), ladder);
+            return new Grade(Math.clamp(bitsPerS / 1000, 1, MAX_KBPS), ladder, Declared.NOTHING);
+        }
+
+        Grade with(Declared content) {
+            return new Grade(kbps, ladder, content);
         }
     }
 }

@@ -1,43 +1,34 @@
 package hearthcast.server.publish;
 
-import hearthcast.client.hls.PlaylistLine;
 import hearthcast.common.io.Sha256;
 import hearthcast.server.format.Aes128;
 import hearthcast.server.format.Framing;
 import hearthcast.server.publish.Locks.Lock;
 import hearthcast.server.publish.Rendition.Segment;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds whether the rungs of an HLS package on demand can be mixed in one stream. An encoding changes only at a
- * discontinuity (RFC 8216, 4.3.2.3), so it reads the segment after each, and the first, the middle one and the last.
- */
+/** Finds whether the rungs of an HLS package on demand can be mixed in one stream, from the beginning of every segment. */
 final class Seams {
-    private final Set<Integer> afterBreaks = new TreeSet<>();
-    private final Map<Segment, Optional<Framing>> framings = new HashMap<>();
-    private final Function<Reference, byte[]> heads;
+    /** Most segments show their framing within this, which spares a server the rest. */
+    private static final int FIRST_BYTES = 128 << 10;
 
-    /** @param heads the first {@link Framing#HEAD_BYTES} of a segment, a key or an initialisation */
-    Seams(Collection<String> playlists, Function<Reference, byte[]> heads) {
+    private final Map<Segment, Optional<Framing>> framings = new ConcurrentHashMap<>();
+    private final Map<Reference, byte[]> keysAndMaps = new ConcurrentHashMap<>();
+    private final BiFunction<Reference, Integer, byte[]> heads;
+    private final int readsAtOnce;
+
+    /** @param heads at most so many bytes from the start of a segment, a key or an initialisation */
+    Seams(BiFunction<Reference, Integer, byte[]> heads, int readsAtOnce) {
         this.heads = heads;
-        for (String text : playlists) {
-            int segments = 0;
-            for (PlaylistLine line : PlaylistLine.split(text)) {
-                segments += line.isUri() ? 1 : 0;
-                if (line.tag().equals("EXT-X-DISCONTINUITY") || line.tag().equals("EXT-X-MAP")) {
-                    afterBreaks.add(segments);
-                }
-            }
-        }
+        this.readsAtOnce = readsAtOnce;
     }
 
     /** A player decrypts every segment of a stream as its playlist says, so the key and the IV are a part of it. */
@@ -55,25 +46,39 @@ final class Seams {
     }
 
     boolean fit(List<Segment> these, List<Segment> those) {
-        if (!Ladder.isAligned(these, those)) {
-            return false;
-        }
-        for (int at = 0; at < these.size(); at++) {
-            if (!secret(these.get(at), heads).equals(secret(those.get(at), heads))) {
-                return false;
-            }
-        }
-        return Stream.concat(Stream.of(0, these.size() / 2, these.size() - 1), afterBreaks.stream())
-                .filter(at -> at < these.size())
-                .allMatch(at -> framing(these.get(at)).isPresent()
-                        && framing(these.get(at)).equals(framing(those.get(at))));
+        return Ladder.isAligned(these, those)
+                && IntStream.range(0, these.size())
+                        .boxed()
+                        .gather(Gatherers.windowFixed(readsAtOnce))
+                        .allMatch(some -> !some.stream()
+                                .gather(Gatherers.mapConcurrent(readsAtOnce, at -> fit(these.get(at), those.get(at))))
+                                .toList()
+                                .contains(false));
+    }
+
+    private boolean fit(Segment one, Segment other) {
+        return framing(one).isPresent() && framing(one).equals(framing(other));
     }
 
     private Optional<Framing> framing(Segment segment) {
-        Reference file = segment.reference();
-        return file == null
-                ? Optional.empty()
-                : framings.computeIfAbsent(segment, _ -> framing(segment, heads.apply(file), heads));
+        Optional<Framing> known = framings.get(segment);
+        if (known == null) {
+            known = Optional.ofNullable(segment.reference()).flatMap(file -> read(segment, file));
+            framings.put(segment, known);
+        }
+        return known;
+    }
+
+    private Optional<Framing> read(Segment segment, Reference file) {
+        byte[] head = heads.apply(file, FIRST_BYTES);
+        Optional<Framing> found = framing(segment, head, this::keyOrMap);
+        return found.isPresent() || head.length < FIRST_BYTES
+                ? found
+                : framing(segment, heads.apply(file, Framing.HEAD_BYTES), this::keyOrMap);
+    }
+
+    private byte[] keyOrMap(Reference file) {
+        return keysAndMaps.computeIfAbsent(file, _ -> heads.apply(file, Framing.HEAD_BYTES));
     }
 
     private static String secret(Segment segment, Function<Reference, byte[]> files) {

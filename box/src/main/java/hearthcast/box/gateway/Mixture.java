@@ -1,0 +1,42 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.hls.Piece;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * What an edition's automatic streams have been given. The gateway cannot tell which rung a player had last, so every segment of
+ * an MP4 brings its initialisation. But that makes a browser drop pictures up to the next key frame, and a live ladder that has
+ * stopped being seamless may have segments which begin without one. So there a player that plays on gets none. Thread-safe.
+ */
+final class Mixture {
+    private static final int MOST_REMEMBERED = 16;
+
+    private record Place(int track, int sequence) {}
+
+    /** By top track, the furthest sequence that came from a lower one. */
+    private final Map<Integer, Integer> lastLower = new HashMap<>();
+
+    private final SequencedSet<Place> unmixed = new LinkedHashSet<>();
+
+    /** Notes that this segment of a top rung is being sent, or a lower rung's in its place. */
+    synchronized boolean needsInitialization(Piece top, boolean isSeamless, boolean isLower) {
+        if (isLower) {
+            lastLower.merge(top.track(), top.sequence(), Math::max);
+        }
+        if (isSeamless) {
+            unmixed.removeIf(place -> place.track == top.track());
+            return true;
+        }
+        int before = top.sequence() - 1;
+        boolean playsOn =
+                unmixed.contains(new Place(top.track(), before)) && before > lastLower.getOrDefault(top.track(), -1);
+        unmixed.addLast(new Place(top.track(), top.sequence()));
+        if (unmixed.size() > MOST_REMEMBERED) {
+            unmixed.removeFirst();
+        }
+        return !playsOn;
+    }
+}
