@@ -19,9 +19,9 @@ The next commit, 834ddff7, sets the tree back, so reverting it brings the work b
 | Races in `InForceTest` and `DemoTest` | [Ported](steady-tests.md) |
 | Like races in `OriginsTest` and `OriginUploadsTest` | Ported |
 | first_live_segment_is_a_message | [Ported](bugs/first_live_segment_is_a_message.md) |
-| automatic_stream_mixes_the_past | Not ported yet: an automatic stream can give a live window's older segments another map, or another moment |
 | gap_becomes_a_segment | [Ported](bugs/gap_becomes_a_segment.md) |
-| Players led past an end, which its `Reloaders` closed | Not ported yet; it is player_led_into_next_programme |
+| automatic_stream_mixes_the_past | [Ported](bugs/automatic_stream_mixes_the_past.md) |
+| Players led past an end, which its `Reloaders` closed | [Ported](bugs/player_led_into_next_programme.md) |
 | A home keeps to one origin while others have room (K131) | Not ported yet |
 
 Only its entries in `journal/bugs` and its changed tests have been gone through, and not the entries on its features.

@@ -180,6 +180,31 @@ class RolesTest {
     }
 
     @Test
+    void aRequestEndsThoughTheNetworkThreadIsBusy() throws Exception {
+        Thread owner = Thread.currentThread();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        try (ViewerClient busy = ViewerClient.connect(cluster.dir().joinFile(), folder.resolve("busy"), null)) {
+            for (boolean isHeld = false; !isHeld; ) {
+                CompletableFuture<Boolean> entered = new CompletableFuture<>();
+                var _ = busy.liveEdge(0).thenRun(() -> {
+                    entered.complete(!Thread.currentThread().equals(owner));
+                    if (entered.join()) {
+                        done.join();
+                    }
+                });
+                isHeld = entered.join();
+            }
+
+            assertThat(busy.fetch(SegmentKey.of(film, 0, 0), Duration.ofMillis(50), true, false))
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .withCauseInstanceOf(RefusedException.class);
+        } finally {
+            done.complete(null);
+        }
+    }
+
+    @Test
     void theOriginTakesOnlyThePublishersSegmentsFromAnOperatorAndEachKeyOnce() throws IOException {
         long key = SegmentKey.of(film, 0, 1);
         cluster.publisher().put(List.of(cluster.sign(key, Neighbourhood.content(key))));

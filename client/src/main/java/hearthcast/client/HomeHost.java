@@ -322,7 +322,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         return refusal(Refusal.UNKNOWN_TITLE, (int) DirectoryOffer.MIN_POLL_MS);
     }
 
-    private static RefusedException refusal(Refusal reason, int leastMs) {
+    static RefusedException refusal(Refusal reason, int leastMs) {
         return new RefusedException(
                 reason, leastMs + ThreadLocalRandom.current().nextInt(leastMs / 2 + 1));
     }

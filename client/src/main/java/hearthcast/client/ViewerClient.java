@@ -30,6 +30,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     private final Loop loop;
     private final HomeHost host;
     private final GivenIds ids;
+    private final Backstop backstop;
 
     private ViewerClient(Resources resources, JoinFile join, Path dataDir, @Nullable String region) throws IOException {
         resources.add(folder).add(FolderLock.take(dataDir));
@@ -37,6 +38,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         loop = resources.add(new Loop("hearthcast-viewer", failure::complete));
         DatagramSocket socket = DatagramSocket.bind(loop, Addresses.ANY);
         host = resources.add(new HomeHost(loop, socket, join, region, dataDir));
+        backstop = resources.add(new Backstop());
         ids = new GivenIds(host::catalog);
         var _ = failure.thenAccept(problem -> {
             host.abandon(problem);
@@ -61,7 +63,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
-        return ids.fetch(segment, key -> host.fetch(key, deadline, startup, mayDowngrade && hasProvenRungs(key)));
+        long askedNs = System.nanoTime();
+        return ids.fetch(
+                segment,
+                key -> backstop.guard(
+                        host.fetch(key, deadline, startup, mayDowngrade && hasProvenRungs(key)), askedNs, deadline));
     }
 
     @Override
@@ -95,7 +101,8 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
-        return ids.fetch(from, key -> host.fetchNewest(key, deadline));
+        long askedNs = System.nanoTime();
+        return ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline));
     }
 
     @Override
@@ -147,6 +154,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     @Override
     public void close() {
         host.close();
+        backstop.close();
         loop.closeWithin(CALLBACK_WAIT_US);
         folder.close();
     }

@@ -27,7 +27,7 @@ final class AutoStreams {
         Target asked = request.target();
         boolean isAuto = asked.isAuto() && !rungs(title, request).lists(asked.file());
         Target target = isAuto ? asked.published() : asked;
-        Found found = titles.find(title, new Request(request.head(), target, request.player(), request.patience()));
+        Found found = titles.find(title, request.withTarget(target));
         if (found instanceof Found.Text(Document document, String query)) {
             if (document.listsPlaylists() && (isAuto || (request.isOfferedAuto() && !hasFallback))) {
                 Rungs rungs = rungs(title, request);

@@ -2,21 +2,30 @@ package hearthcast.box.gateway;
 
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An index in memory, with those of its playlists that have been made ready to send. Thread-safe. */
 final class Contents {
+    /** A live MPD's segment, by its folder and time. */
+    private static final Pattern TIMED =
+            Pattern.compile("(" + TrackLayout.LIVE_MPD_FOLDER + ".*/)([0-9]{1,18})\\.\\w+");
+
     private final TitleIndex index;
     private final long heapBytes;
     private final byte @Nullable [] fields;
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
+    private final Map<Integer, long[]> byTrack = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> unread = new ConcurrentHashMap<>();
 
@@ -75,10 +84,35 @@ final class Contents {
         return files;
     }
 
+    /** How many later segments it lists on this one's track, in its edition and the next ones. */
+    int countAfter(long segment, int listedBy) {
+        long[] keys = byTrack.computeIfAbsent(
+                SegmentKey.track(segment),
+                track -> index.files().values().stream()
+                        .flatMap(List::stream)
+                        .filter(piece -> piece.track() == track)
+                        .mapToLong(piece -> piece.key(listedBy))
+                        .sorted()
+                        .distinct()
+                        .toArray());
+        return keys.length - Math.abs(Arrays.binarySearch(keys, segment) + 1);
+    }
+
     /** Whether players are meant to start at this media playlist, and not to reach it through a top playlist. */
     boolean isEntrance(String path) {
         return path.equals(index.entry())
                 || index.playlists().values().stream().noneMatch(text -> Document.listsPlaylists(text));
+    }
+
+    /** Whether this would be a live MPD's segment, had the channel not ended before it. */
+    boolean isPastEnd(String path) {
+        Matcher asked = TIMED.matcher(path);
+        return index.hasEnded()
+                && asked.matches()
+                && index.files().keySet().stream()
+                        .map(TIMED::matcher)
+                        .filter(name -> name.matches() && name.group(1).equals(asked.group(1)))
+                        .allMatch(name -> Long.parseLong(name.group(2)) < Long.parseLong(asked.group(2)));
     }
 
     @Nullable

@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.hls.GatewayLink;
+import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,23 @@ final class Document {
                         "<$1Location>" + Matcher.quoteReplacement(url.replace("&", "&amp;")) + "</$1Location>$0"));
     }
 
+    /** A media playlist as it was before its last segment, unless that is its only one. */
+    Document withoutLastSegment() {
+        List<PlaylistLine> lines = PlaylistLine.split(text);
+        int[] uris = IntStream.range(0, lines.size())
+                .filter(at -> lines.get(at).isUri())
+                .toArray();
+        return uris.length < 2
+                ? this
+                : of(lines.subList(0, uris[uris.length - 2] + 1).stream()
+                        .map(line -> line.text() + "\n")
+                        .collect(Collectors.joining()));
+    }
+
+    boolean hasEnded() {
+        return TitleIndex.isEnded(text);
+    }
+
     String text() {
         return text;
     }
@@ -81,13 +100,18 @@ final class Document {
         void accept(byte[] part) throws IOException, InterruptedException;
     }
 
-    /** Writes it with the query on every URI that leads back to the gateway. */
-    void write(String query, Sink sink) throws IOException, InterruptedException {
-        Insertions insertions = new Insertions(query);
+    /**
+     * Writes it with the query on every URI that leads back to the gateway.
+     *
+     * @param andInText what joins the query's pairs in an element's text
+     */
+    void write(String query, String andInText, Sink sink) throws IOException, InterruptedException {
+        Insertions usual = new Insertions(query, "&");
+        Insertions inText = new Insertions(query, andInText);
         int at = 0;
         for (GatewayLink link : links) {
             write(at, link.end(), sink);
-            sink.accept(insertions.after(link.query()));
+            sink.accept((isXml && text.charAt(link.end()) != '"' ? inText : usual).after(link.query()));
             at = link.end();
         }
         write(at, text.length(), sink);
@@ -104,10 +128,12 @@ final class Document {
     /** What goes after a URI. A packager's own query on a playlist comes back in the token, and is not said twice. */
     private final class Insertions {
         private final List<String> pairs;
+        private final String and;
         private @Nullable String lastOwn;
         private byte[] last;
 
-        Insertions(String query) {
+        Insertions(String query, String and) {
+            this.and = and;
             pairs = query.isEmpty() ? List.of() : List.of(query.split("&", -1));
             last = make(null);
         }
@@ -124,7 +150,7 @@ final class Document {
             Set<String> present = own == null ? Set.of() : Set.copyOf(Arrays.asList(own.split("&(amp;)?", -1)));
             String missing =
                     pairs.stream().filter(pair -> !present.contains(pair)).collect(Collectors.joining("&"));
-            String added = missing.isEmpty() ? "" : (own == null ? "?" : "&") + missing;
+            String added = missing.isEmpty() ? "" : ((own == null ? "?" : "&") + missing).replace("&", and);
             return (isXml ? added.replace("&", "&amp;").replace("$", "%24").replace("'", "%27") : added)
                     .getBytes(UTF_8);
         }

@@ -23,8 +23,9 @@ final class DocumentSender {
 
     static void send(Document document, String query, Request request, Reply reply)
             throws IOException, InterruptedException {
+        String and = request.isFfmpeg() ? Target.AND : "&";
         long[] size = {0};
-        document.write(query, part -> size[0] += part.length);
+        document.write(query, and, part -> size[0] += part.length);
         ByteRange range = request.range(size[0], null);
         if (range != null && range.length() == 0) {
             reply.unsatisfiable(size[0]);
@@ -33,7 +34,7 @@ final class DocumentSender {
         reply.headers().set("Content-Type", document.contentType()).set("Cache-Control", "no-cache");
         DocumentSender sender = new DocumentSender(reply, reply.start(range, size[0]));
         if (request.method().equals(HttpMethod.GET)) {
-            document.write(query, sender::add);
+            document.write(query, and, sender::add);
             sender.flush();
         }
         reply.finish();

@@ -78,7 +78,12 @@ final class IndexNews {
         // A publisher of 0.4.0 may have taken over, and writes no deltas.
         boolean haveStopped = clockNs.getAsLong() - arrivedNs > LATE_SEGMENTS * segmentNs
                 && !contents.index().hasEnded();
-        return haveStopped ? look(TrackLayout.INDEX_TRACK, patience, asksShard) : failure;
+        if (!haveStopped) {
+            return failure;
+        }
+        int before = newest();
+        Unavailable wholeFailure = look(TrackLayout.INDEX_TRACK, patience, asksShard);
+        return wholeFailure != null || newest() > before ? wholeFailure : failure;
     }
 
     boolean hasUnread(int upTo) {

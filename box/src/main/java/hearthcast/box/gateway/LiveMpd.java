@@ -20,6 +20,7 @@ final class LiveMpd {
     private static final String START = "availabilityStartTime";
     private static final String OFFSET = "presentationTimeOffset";
     private static final String LENGTH = "mediaPresentationDuration";
+    private static final String DELAY = "suggestedPresentationDelay";
     private static final String UPDATE = "minimumUpdatePeriod";
 
     /** A representation that is more segments behind than this has stopped. */
@@ -89,7 +90,7 @@ final class LiveMpd {
     void runOnAs(LiveMpd running, long moreMs) {
         root.setAttribute(LENGTH, duration(millis(root, LENGTH) + moreMs));
         root.setAttribute("type", "dynamic");
-        Stream.of(START, UPDATE, "timeShiftBufferDepth", "suggestedPresentationDelay")
+        Stream.of(START, UPDATE, "timeShiftBufferDepth", DELAY)
                 .filter(running.root::hasAttribute)
                 .forEach(name -> root.setAttribute(name, running.root.getAttribute(name)));
     }
@@ -99,6 +100,7 @@ final class LiveMpd {
      * It ends a little before its media, since dash.js leaves a period for certain only once it stands past the end.
      *
      * @param hasStopped whether the last gets one too. It lies beyond its segments, lest players take it for the channel's end.
+     *     They count their delay from there, so that grows by as much.
      */
     boolean markEarlyEnds(boolean hasStopped) {
         List<Period> periods = periods();
@@ -112,6 +114,9 @@ final class LiveMpd {
                 period.element.setAttribute(
                         "duration", duration((isLast ? beyondMs : period.endMs() - shortMs) - period.startMs));
                 any = true;
+            }
+            if (isLast && hasStopped && root.hasAttribute(DELAY)) {
+                root.setAttribute(DELAY, duration(millis(root, DELAY) + beyondMs - period.endMs()));
             }
         }
         return any;

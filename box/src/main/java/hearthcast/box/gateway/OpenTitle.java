@@ -6,6 +6,7 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,7 @@ final class OpenTitle {
     private final Map<String, ShownMpd> mpds;
     private final EdgeLag lag;
     private final Mixture mixture = new Mixture();
+    private final Rewinders rewinders = new Rewinders();
     private final LongSupplier clockNs;
 
     private final ReentrantLock refreshing = new ReentrantLock();
@@ -98,6 +100,11 @@ final class OpenTitle {
         return playback;
     }
 
+    @Nullable
+    Contents lastIndex() {
+        return index;
+    }
+
     Mixture mixture() {
         return mixture;
     }
@@ -153,25 +160,43 @@ final class OpenTitle {
         }
     }
 
-    /** Fails once a newer index has long been missing, unless a rewound player is still playing from this one. */
-    void requireUsefulPlaylists() throws Unavailable {
+    /** Fails once a newer index has long been missing, unless this player is rewound, or one in its home is playing so. */
+    void requireUsefulPlaylists(Caller caller) throws Unavailable {
         long nowNs = clockNs.getAsLong();
-        if (title.live() && nowNs - confirmedNs > STALE_NS && nowNs - rewoundNs > STALE_NS) {
+        if (title.live()
+                && nowNs - confirmedNs > STALE_NS
+                && nowNs - rewoundNs > STALE_NS
+                && rewinders.placeOf(caller).stream().noneMatch(this::isFarFromEnd)) {
             throw Objects.requireNonNullElseGet(newerIsMissing, Patience::exhausted);
         }
     }
 
+    /** A player asks for a live file, or this range of it. */
+    void onAsked(Caller caller, List<Piece> pieces, @Nullable String range) {
+        ByteRange bytes = ByteRange.parse(range, FileSender.size(pieces));
+        pieces.stream()
+                .filter(piece -> bytes == null || piece.end() > bytes.from())
+                .findFirst()
+                .filter(OpenTitle::isMedia)
+                .ifPresent(piece -> rewinders.onAsked(caller, piece.key(title.id())));
+    }
+
     private void onFetched(Piece piece) {
-        Contents known = index;
-        if (title.live()
-                && known != null
-                && piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
-                && piece.track() != TrackLayout.KEY_TRACK) {
-            int ahead = SegmentKey.sequence(known.newest(piece.key(title.id()), title.id())) - piece.sequence();
-            if (ahead * segmentNs > STALE_NS) {
+        if (title.live() && isMedia(piece)) {
+            rewinders.onFetched(piece.key(title.id()));
+            if (isFarFromEnd(piece.key(title.id()))) {
                 rewoundNs = clockNs.getAsLong();
             }
         }
+    }
+
+    private static boolean isMedia(Piece piece) {
+        return piece.track() >= TrackLayout.FIRST_MEDIA_TRACK && piece.track() != TrackLayout.KEY_TRACK;
+    }
+
+    private boolean isFarFromEnd(long segment) {
+        Contents known = index;
+        return known != null && known.countAfter(segment, title.id()) * segmentNs > STALE_NS;
     }
 
     private Contents refreshUnlessJustFailed(Patience patience, Need need, long askedNs)

@@ -5,6 +5,7 @@ import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.hls.Piece;
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.Nonce;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +53,12 @@ final class OpenTitles {
 
         record Redirect(HttpResponseStatus status, String location) implements Found {}
 
+        /** At the title's fallback. */
+        record Elsewhere(Title title, String location) implements Found {}
+
+        /** ffmpeg reads an MPD as live for good, and takes no error for its end. It does stop at a segment with no content. */
+        record PastEnd() implements Found {}
+
         record Nothing(String why) implements Found {}
     }
 
@@ -81,8 +87,9 @@ final class OpenTitles {
         }
         Target target = request.target();
         Title later = laterEditionFor(title, target);
-        if (later != null && find(later, request) instanceof Found.File file) {
-            return file;
+        Found inLater = later == null ? null : find(later, request);
+        if (inLater instanceof Found.File || inLater instanceof Found.PastEnd) {
+            return inLater;
         }
         OpenTitle opened = open(title);
         boolean isReplaced = !target.programme().isEmpty() && isReplaced(title);
@@ -115,14 +122,19 @@ final class OpenTitles {
                 return new Found.Nothing(
                         "this programme was replaced before its end; start again from the top playlist");
             }
-            opened.requireUsefulPlaylists();
+            opened.requireUsefulPlaylists(Caller.of(request));
+            // Video.js acts on an end only if that brings a segment, so a page gets the encoder's last one with it.
+            boolean awaitsEnd =
+                    request.isPage() && contents.index().notes().containsKey(TitleIndex.ENDING_NOTE + target.path());
+            Document shown = awaitsEnd ? document.withoutLastSegment() : document;
             return title.live() && target.edition().isEmpty()
-                    ? live(opened, contents, document, request)
-                    : inEdition(document, title, target);
+                    ? live(opened, contents, shown, request)
+                    : inEdition(shown, title, target);
         }
         if (pieces != null) {
             if (title.live()) {
                 tellEdge(title, contents, pieces);
+                opened.onAsked(Caller.of(request), pieces, request.header("Range"));
             }
             return new Found.File(opened.playback(), ContentTypes.of(target.path()), pieces, title.live());
         }
@@ -131,6 +143,9 @@ final class OpenTitles {
                     + Uris.encodePath(target.title() + "/" + contents.index().entry());
             return new Found.Redirect(
                     HttpResponseStatus.FOUND, target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
+        }
+        if (later == null && request.isFfmpeg() && contents.isPastEnd(target.path())) {
+            return new Found.PastEnd();
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");
@@ -149,12 +164,19 @@ final class OpenTitles {
         Target target = request.target().in(title.programme());
         if (published.isXml()) {
             ShownMpd mpd = opened.mpds().computeIfAbsent(target.path(), _ -> new ShownMpd());
-            if (hasEnded && !isReload) {
+            if (hasEnded && !request.namesProgramme()) {
                 return inEdition(mpd.recording(published), title, target);
             }
             long nowNs = System.nanoTime();
-            Document shown = hasEnded ? mpd.endForWatchers(published, nowNs) : mpd.whileRunning(published, nowNs);
-            return inEdition(shown.withLocation(target.relativeUrl()), title, target);
+            long writtenMs = contents.index().writtenMs();
+            long ageMs = writtenMs == 0 || !request.isPage() ? 0 : System.currentTimeMillis() - writtenMs;
+            String asItRan = contents.index().notes().get(TitleIndex.RUNNING_NOTE + target.path());
+            Document shown = hasEnded
+                    ? mpd.endForWatchers(published, asItRan, nowNs)
+                    : mpd.whileRunning(published, ageMs, nowNs);
+            // Once ffmpeg has seen a period with a duration, it finds none in an MPD without.
+            Document sent = request.player() == Player.DESKTOP && !hasEnded ? published : shown;
+            return inEdition(sent.withLocation(target.relativeUrl()), title, target);
         }
         if (!hasEnded && published.listsPlaylists()) {
             return text(published, target, Target.PROGRAMME + "=" + target.programme());
@@ -175,7 +197,7 @@ final class OpenTitles {
         return request.player() == Player.SCRIPT && request.header("Range") != null && entry != null && entry.isXml();
     }
 
-    private static Found inEdition(Document document, Title title, Target target) {
+    static Found inEdition(Document document, Title title, Target target) {
         return text(document, target, TrackLayout.EDITION_PARAMETER + "=" + title.id() + mark(title.nonce()));
     }
 
@@ -268,14 +290,17 @@ final class OpenTitles {
 
     /** The last edition of a programme that its name no longer leads to, or has yet to in this home. */
     private @Nullable Title lastOf(Target target, Patience patience) throws Unavailable {
-        Supplier<@Nullable Title> last = () -> fetcher.catalog().editionsOf(target.title()).stream()
-                .filter(edition -> isIn(edition, target.programme()))
-                .max(Comparator.comparingInt(Title::id))
-                .orElse(null);
-        if (last.get() == null) {
+        if (lastOf(target.title(), target.programme()) == null) {
             awaitCatalog(patience);
         }
-        return last.get();
+        return lastOf(target.title(), target.programme());
+    }
+
+    private @Nullable Title lastOf(String name, String programme) {
+        return fetcher.catalog().editionsOf(name).stream()
+                .filter(edition -> isIn(edition, programme))
+                .max(Comparator.comparingInt(Title::id))
+                .orElse(null);
     }
 
     /** Publishers of 0.4.0 name no programme, so all their editions of one channel count as programme 0. */
@@ -293,10 +318,11 @@ final class OpenTitles {
                 || knownFile(title, target.file()) != null) {
             return null;
         }
-        Title newest = fetcher.findTitle(title.name());
+        String programme = Long.toString(title.programme());
+        Title named = fetcher.findTitle(title.name());
+        Title newest = named == null || isIn(named, programme) ? named : lastOf(title.name(), programme);
         return newest != null
                         && newest.id() > title.id()
-                        && isIn(newest, Long.toString(title.programme()))
                         && !title.nonce().isNone()
                         && !newest.nonce().isNone()
                 ? newest

@@ -19,6 +19,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
     };
 
     private final Channel channel;
+    private final String address;
     private final Responder responder;
     private final ExecutorService worker =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -73,6 +75,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     PlayerConnection(Channel channel, Responder responder) {
         this.channel = channel;
+        address = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "";
         this.responder = responder;
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_BYTES)
@@ -152,7 +155,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
                 current.headers().set("Connection", "close").set("Retry-After", 1);
                 current.text(HttpResponseStatus.SERVICE_UNAVAILABLE, "too many requests wait on this connection");
             } else {
-                responder.respond(Request.of(head, sinceNs), current);
+                responder.respond(Request.of(head, address, sinceNs), current);
             }
         } catch (IOException | InterruptedException _) {
             drop();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -113,6 +114,11 @@ final class Reply {
         headers().set("Location", location);
         start(status, 0);
         finish();
+    }
+
+    /** Breaks a silence with an interim answer (RFC 9110, 15.2). */
+    void goOn() {
+        send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
 
     void noContent() throws IOException, InterruptedException {

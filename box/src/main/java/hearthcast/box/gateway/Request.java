@@ -5,15 +5,43 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** A request's head, with what it names and the time that is left to answer it. */
-record Request(HttpRequest head, Target target, Player player, Patience patience) {
-    static Request of(HttpRequest head, long sinceNs) {
+/**
+ * A request's head, with what it names and the time that is left to answer it.
+ *
+ * @param address the client's, without its port
+ */
+record Request(HttpRequest head, String address, Target target, Player player, Patience patience) {
+    static Request of(HttpRequest head, String address, long sinceNs) {
         // Netty reads the request line as Latin-1, and some players send UTF-8 unescaped.
         Target target = Target.parse(new String(head.uri().getBytes(ISO_8859_1), UTF_8));
         Player player = Player.of(head.headers());
-        return new Request(head, target, player, new Patience(sinceNs, target.waited(), player.patience()));
+        return new Request(head, address, target, player, new Patience(sinceNs, target.waited(), player.patience()));
+    }
+
+    Request withTarget(Target other) {
+        return new Request(head, address, other, player, patience);
+    }
+
+    /** Its next round of waiting. */
+    Request afterWaiting(Duration waited) {
+        return new Request(head, address, target, player, new Patience(System.nanoTime(), waited, player.patience()));
+    }
+
+    /** VLC stops for good at a third. */
+    boolean hasSpentItsRedirects() {
+        return head.headers().get("User-Agent", "").contains("VLC/")
+                && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                && target.waited().compareTo(Patience.LONGEST_SILENCE) > 0;
+    }
+
+    /** mpv reads with ffmpeg's library. */
+    boolean isFfmpeg() {
+        String agent = head.headers().get("User-Agent", "");
+        return agent.contains("Lavf/") || agent.contains("mpv");
     }
 
     HttpMethod method() {
@@ -43,8 +71,18 @@ record Request(HttpRequest head, Target target, Player player, Patience patience
         return condition == null || condition.equals(entityTag) ? ByteRange.parse(header("Range"), size) : null;
     }
 
-    /** Whether it is known to. A page's script names its page, which a program that only borrows a browser's name does not. */
+    /** A page's script names its page, which a program that only borrows a browser's name does not. */
+    boolean isPage() {
+        return player == Player.SCRIPT && (header("Origin") != null || header("Referer") != null);
+    }
+
+    /** Whether it is known to. */
     boolean followsRedirects() {
-        return player == Player.SCRIPT ? header("Origin") != null || header("Referer") != null : player != Player.OTHER;
+        return player == Player.SCRIPT ? isPage() : player != Player.OTHER;
+    }
+
+    /** Whether the client itself does, and not {@link Reloaders} for it. */
+    boolean namesProgramme() {
+        return !Target.parse(head.uri()).programme().isEmpty();
     }
 }

@@ -34,6 +34,8 @@ final class Responder {
     private final OpenTitles titles;
     private final AutoStreams streams;
     private final Starts starts;
+    private final Reloaders reloaders = new Reloaders(System::nanoTime);
+    private final FallbackMpds fallbackMpds = new FallbackMpds();
     private final Pilot pilot;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
@@ -80,13 +82,15 @@ final class Responder {
     }
 
     /** Only a home that is left out or cut off uses the fallback. A refusal never leads there, or a storm would melt it. */
-    private void get(Request request, Reply reply) throws IOException, InterruptedException, Unavailable {
+    private void get(Request asked, Reply reply) throws IOException, InterruptedException, Unavailable {
+        Title named = titles.title(asked.target(), asked.patience());
+        Request request = named == null ? asked : reloaders.recall(asked, named);
         Target target = request.target();
-        Title title = titles.title(target, request.patience());
+        boolean isRecalled = !target.equals(asked.target());
+        Title title = isRecalled ? titles.title(target, request.patience()) : named;
         if (title == null) {
-            boolean hadPlaylist =
-                    !target.edition().isEmpty() || !target.programme().isEmpty();
-            notFound(hadPlaylist ? GONE : "no such title; titles play at /NAME/PLAYLIST", reply);
+            reloaders.onGone(asked);
+            notFound(target.isBare() ? "no such title; titles play at /NAME/PLAYLIST" : GONE, reply);
             return;
         }
         FallbackUrl fallback = pilot.fallbacks().apply(title.id());
@@ -105,7 +109,16 @@ final class Responder {
         }
         starts.onRequest(title, target);
         try {
-            send(streams.find(title, request, fallback != null), fallback, request, reply);
+            Found found = streams.find(title, request, fallback != null);
+            if (isRecalled && found instanceof Found.Nothing) {
+                reloaders.onGone(asked);
+            }
+            reloaders.onFound(asked, title, found);
+            Contents last = fallback == null ? null : titles.open(title).lastIndex();
+            if (fallback != null && last != null) {
+                found = fallbackMpds.afterCut(found, title, last.index(), fallback, request);
+            }
+            send(found, fallback, request, reply);
         } catch (Unavailable e) {
             if (reply.isStarted() || titles.isListed(title)) {
                 titles.onRefused(e);
@@ -113,11 +126,17 @@ final class Responder {
             }
             notFound(GONE, reply);
         } catch (CutOffException _) {
-            if (elsewhere == null || reply.isStarted()) {
+            Contents last = titles.open(title).lastIndex();
+            Found found = fallback == null || last == null || reply.isStarted()
+                    ? null
+                    : fallbackMpds.whileCutOff(title, last.index(), fallback, request);
+            if (found != null) {
+                send(found, fallback, request, reply);
+            } else if (elsewhere != null && !reply.isStarted()) {
+                send(new Found.Elsewhere(title, elsewhere), fallback, request, reply);
+            } else {
                 throw Unavailable.of(new RefusedException(Refusal.NO_SCHEDULER, 0));
             }
-            count(GatewayCounter.CUT_OFF, 1);
-            sendAway(elsewhere, title, request, reply);
         }
     }
 
@@ -135,6 +154,11 @@ final class Responder {
             case Found.File file -> send(new FileSender(file, request, reply, forSegments, this::count), reply);
             case Found.Chosen chosen -> send(new FileSender(chosen, request, reply, forSegments, this::count), reply);
             case Found.Redirect(HttpResponseStatus status, String location) -> reply.redirect(status, location);
+            case Found.Elsewhere(Title title, String location) -> {
+                count(GatewayCounter.CUT_OFF, 1);
+                sendAway(location, title, request, reply);
+            }
+            case Found.PastEnd _ -> reply.noContent();
             case Found.Nothing(String why) -> notFound(why, reply);
         }
     }
@@ -169,7 +193,11 @@ final class Responder {
 
     private void refuse(Unavailable cause, Request request, Reply reply) throws IOException, InterruptedException {
         Duration waited = reply.isStarted() ? null : request.patience().awaitNextRound();
-        if (waited != null) {
+        if (waited != null && request.hasSpentItsRedirects()) {
+            reply.goOn();
+            respond(request.afterWaiting(waited), reply);
+            return;
+        } else if (waited != null) {
             reply.redirect(
                     HttpResponseStatus.TEMPORARY_REDIRECT, request.target().again(waited));
             return;

@@ -26,20 +26,23 @@ final class ShownMpd {
     private long closingUntilNs;
     private @Nullable Document recording;
 
-    synchronized Document whileRunning(Document published, long nowNs) {
+    synchronized Document whileRunning(Document published, long ageMs, long nowNs) {
         recording = null;
-        running = standstill.apply(published, nowNs);
+        running = standstill.apply(published, ageMs, nowNs);
         return running;
     }
 
     /**
      * Those who were watching first get a dynamic MPD with a length, and the static one two updates later. Shaka Player, if it
      * has had no length before, adds the time at which it tuned in to the static one's, and waits for the rest for good.
+     *
+     * @param asItRan the publisher's word on that, for a gateway that has started since
      */
-    synchronized Document endForWatchers(Document published, long nowNs) {
-        if (running != null) {
+    synchronized Document endForWatchers(Document published, @Nullable String asItRan, long nowNs) {
+        String before = running != null ? running.text() : closing == null ? asItRan : null;
+        if (before != null) {
             LiveMpd mpd = new LiveMpd(published.text());
-            mpd.runOnAs(new LiveMpd(running.text()), BEYOND_END_MS);
+            mpd.runOnAs(new LiveMpd(before), BEYOND_END_MS);
             closing = Document.of(mpd.text());
             closingUntilNs = nowNs
                     + Duration.ofMillis(2 * mpd.updateMs() + RELOAD_TAKES_MS).toNanos();

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A publisher that returns first sends what it had taken before the outage, which lies before the window too. So players
  * keep the MPD that they have until the channel has caught up, or has run for a while without doing so. Shaka Player
  * may freeze if that MPD gains segments.
+ *
+ * <p>One that tunes in meanwhile is made to start on the last segments, and so waits where the others do.
  */
 final class Standstill {
     private static final Pattern DEPTH = Pattern.compile("(?<= timeShiftBufferDepth=\")PT[0-9.]+S");
@@ -38,7 +40,13 @@ final class Standstill {
     /** What players get, once they have asked. */
     private @Nullable Document sent;
 
-    Document apply(Document published, long nowNs) {
+    /** Whether players were there when it last changed. Otherwise it may have stood still for any time before. */
+    private boolean sawChange;
+
+    private long askedMs;
+
+    /** @param ageMs since it was written, if this box's calendar and the publisher's agree */
+    Document apply(Document published, long ageMs, long nowNs) {
         String now = published.text();
         Matcher depth = DEPTH.matcher(now);
         if (!depth.find()) {
@@ -48,9 +56,11 @@ final class Standstill {
         // Half a window is three segments at least, and leaves players time to hear of it.
         long halfMs = Duration.parse(depth.group()).toMillis() / 2;
         if (!now.equals(text)) {
+            sawChange = !text.isEmpty() && nowMs - askedMs < halfMs;
             onChange(now, nowMs, halfMs);
         }
-        if (!isStill && nowMs - movedMs >= halfMs) {
+        askedMs = nowMs;
+        if (!isStill && Math.max(nowMs - movedMs, sawChange ? 0 : ageMs) >= halfMs) {
             isStill = true;
             zeroMs = movedMs - endMs(text);
             sent = null;

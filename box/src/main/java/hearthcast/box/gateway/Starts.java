@@ -18,14 +18,9 @@ final class Starts {
 
     /** Boxes are found while the index is fetched. A film is taken to start at its beginning, and a channel's relays serve all of it. */
     void onRequest(Title title, Target target) {
-        if (isFirst(target)) {
+        if (target.isBare() && !fetcher.isRevoked()) {
             picture(title).ifPresent(track -> fetcher.prepare(SegmentKey.of(title.id(), track, 0)));
         }
-    }
-
-    /** Every URL that a playlist leads to names an edition or a programme. */
-    private boolean isFirst(Target target) {
-        return target.edition().isEmpty() && target.programme().isEmpty() && !fetcher.isRevoked();
     }
 
     private static Optional<Integer> picture(Title title) {

@@ -27,6 +27,9 @@ record Target(
     /** Before a file's name, it makes the URL that of an {@linkplain AutoStreams automatic stream}. */
     static final String AUTO = "hearthcast-auto-";
 
+    /** Stands for {@code &} in a BaseURL, whose text ffmpeg parses as XML a second time. */
+    static final String AND = ";hearthcast;";
+
     private static final String WAITED = "hearthcast-waited-ms=";
     private static final Pattern WAITED_PAIR = Pattern.compile(WAITED + "[0-9]{1,9}");
 
@@ -43,7 +46,7 @@ record Target(
         Duration waited = Duration.ZERO;
         StringJoiner token = new StringJoiner("&");
         String query = uri.startsWith("?", rawPath.length()) ? uri.substring(rawPath.length() + 1) : "";
-        for (String pair : query.split("&", -1)) {
+        for (String pair : query.replace(AND, "&").split("&", -1)) {
             if (pair.startsWith(TrackLayout.EDITION_PARAMETER + "=")) {
                 edition = pair.substring(TrackLayout.EDITION_PARAMETER.length() + 1);
             } else if (pair.startsWith(TrackLayout.VERSION_PARAMETER + "=")) {
@@ -52,7 +55,7 @@ record Target(
                 programme = pair.substring(PROGRAMME.length() + 1);
             } else if (WAITED_PAIR.matcher(pair).matches()) {
                 waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
-            } else if (!pair.isEmpty() && !pair.startsWith("_HLS_")) {
+            } else if (!pair.isEmpty() && !pair.startsWith("_HLS_") && !pair.startsWith("CMCD=")) {
                 token.add(Uris.escapeQuery(pair));
             }
         }
@@ -69,6 +72,11 @@ record Target(
     /** The same thing, for a player that stays with this programme. */
     Target in(long id) {
         return new Target(title, path, edition, Long.toString(id), version, token, waited);
+    }
+
+    /** Every URL that a playlist leads to names an edition or a programme. */
+    boolean isBare() {
+        return edition.isEmpty() && programme.isEmpty();
     }
 
     boolean isAuto() {

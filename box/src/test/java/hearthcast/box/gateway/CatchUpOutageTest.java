@@ -29,6 +29,7 @@ class CatchUpOutageTest {
     final MemoryCluster cluster = new MemoryCluster();
 
     private long nowNs;
+    private String address = "tv";
     private final OpenTitles titles = new OpenTitles(cluster, new Memory(1 << 20), 1 << 26, () -> nowNs);
     private Title title;
 
@@ -69,6 +70,20 @@ class CatchUpOutageTest {
     }
 
     @Test
+    void aRewoundPlayerKeepsItsPlaylistThroughAPauseThoughAnotherAtTheEdgeIsTold() throws Exception {
+        play(3);
+        address = "phone";
+        play(LISTED - 1);
+        for (int reload = 0; reload < 60; reload++) {
+            address = "tv";
+            assertThat(find("live.m3u8")).isInstanceOf(Found.Text.class);
+            pass(2);
+        }
+        address = "phone";
+        assertRefused("live.m3u8");
+    }
+
+    @Test
     void aPlayerAtTheEdgeIsToldOfTheOutage() throws Exception {
         for (int turn = 0; turn < 8; turn++) {
             play(LISTED - 3 + turn % 3);
@@ -102,7 +117,7 @@ class CatchUpOutageTest {
 
     private Found find(String path) throws Unavailable, InterruptedException {
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/live/" + path);
-        return titles.find(title, Request.of(head, System.nanoTime()));
+        return titles.find(title, Request.of(head, address, System.nanoTime()));
     }
 
     private static void encode(Path playlist, int count) throws IOException {

@@ -165,9 +165,29 @@ class OpenTitleTest {
         assertThat(open.currentIndex(new Patience(), true).index().files()).hasSize(504);
     }
 
+    @Test
+    void aDeltaThatCannotBeHadIsNotExplainedAwayByOlderWordOfWholeIndexes(@TempDir Path dir) throws Exception {
+        Path playlist = dir.resolve("live.m3u8");
+        encode(playlist, 5);
+        LiveStream stream = new LiveStream(playlist, 0, _ -> {});
+        Title title = stream.start(cluster, "live", 0);
+        OpenTitle open = new OpenTitle(title, cluster, indexes(), segments, Map.of(), () -> nowNs);
+        for (int count : List.of(250, 490, 491, 492)) {
+            publish(stream, playlist, count);
+        }
+        reload(open);
+        publish(stream, playlist, 493);
+        cluster.stored.remove(newestWhole().getKey());
+        cluster.refuses = _ -> true;
+        nowNs += Duration.ofSeconds(5).toNanos();
+        reload(open);
+
+        assertThatThrownBy(open::requireNewest).isInstanceOf(Unavailable.class);
+    }
+
     private static Contents reload(OpenTitle open) throws Unavailable, InterruptedException {
         Contents contents = open.currentIndex(new Patience(), false);
-        open.requireUsefulPlaylists();
+        open.requireUsefulPlaylists(new Caller("", 0));
         return contents;
     }
 

@@ -22,6 +22,7 @@ class ShownMpdTest {
     private final ShownMpd shown = new ShownMpd();
     private String window = "";
     private int updates;
+    private long ageMs;
 
     @Test
     void theWindowStaysDeepThroughAnOutageAndThePeriodBeforeItIsSaidToEnd() {
@@ -55,6 +56,27 @@ class ShownMpdTest {
         assertThat(Duration.parse(mpd.periods().getFirst().element().getAttribute("duration")))
                 .isPositive()
                 .isLessThan(Duration.ofMillis(2000 - offsetMs));
+    }
+
+    @Test
+    void aPlayerThatTunesInDuringAnOutageStartsOnTheLastSegmentsOfADeepWindow() {
+        window = " timeShiftBufferDepth=\"PT12S\" suggestedPresentationDelay=\"PT6S\"";
+        ageMs = 30_000;
+
+        assertThat(textAt(60, mpd(new Period(0, 0, 30))))
+                .contains("PT86400S", "<Period duration=\"PT36S\"", "suggestedPresentationDelay=\"PT12S\"");
+    }
+
+    @Test
+    void aBoxWhoseCalendarIsAheadDoubtsOnlyTheFirstMpd() {
+        window = " timeShiftBufferDepth=\"PT12S\"";
+        ageMs = 3_600_000;
+        textAt(30, mpd(new Period(0, 0, 30)));
+
+        for (int second = 32; second < 50; second += 2) {
+            Document next = mpd(new Period(0, 0, second));
+            assertThat(textAt(second, next)).isEqualTo(next.text());
+        }
     }
 
     @Test
@@ -186,8 +208,8 @@ class ShownMpdTest {
     private String textAt(int second, Document published) {
         long nowNs = Duration.ofSeconds(second).toNanos();
         return (published.text().contains("static")
-                        ? shown.endForWatchers(published, nowNs)
-                        : shown.whileRunning(published, nowNs))
+                        ? shown.endForWatchers(published, null, nowNs)
+                        : shown.whileRunning(published, ageMs, nowNs))
                 .text();
     }
 

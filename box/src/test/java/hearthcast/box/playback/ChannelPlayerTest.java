@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.hls.Browser;
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.publish.Input;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the URLs that a live player has lead it later on. */
 class ChannelPlayerTest extends ChannelStage {
@@ -306,15 +307,137 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "at a ladder's rung, only known players are redirected",
-            withExceptions = AssertionError.class)
     void anUnknownPlayerThatStartsAtARungIsNotLedPastAnEndBetweenTwoReloads() throws Exception {
         goOnAir();
         String kept = cluster.get("tv/300.m3u8?token=a").uri().getRawQuery();
         endAndBeginNext();
 
         assertThat(cluster.text("tv/300.m3u8?" + kept)).contains("ENDLIST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "300.m3u8"})
+    void aPlayerThatReloadsItsFirstUrlGetsTheEndOnceAndNobodyElseDoes(String published) throws Exception {
+        entry = published;
+        goOnAir();
+        cluster.text("tv/300.m3u8");
+        cluster.text("tv/300.m3u8");
+        endAndBeginNext();
+
+        assertThat(cluster.get("tv/300.m3u8", "User-Agent", "another").body())
+                .asString(UTF_8)
+                .contains("300-3.m4s");
+        assertThat(cluster.text("tv/300.m3u8")).contains("ENDLIST").doesNotContain("300-3.m4s");
+        assertThat(cluster.text("tv/300.m3u8")).contains("300-3.m4s");
+    }
+
+    @Test
+    void aClientThatReloadsAnMpdsFirstUrlGetsTheEndOnceAndNobodyElseDoes() throws Exception {
+        entry = "top.mpd";
+        goOnAir();
+        for (String agent : List.of("reloader", "reloader", "follower", "follower", "once")) {
+            mpd("User-Agent", agent);
+        }
+        cluster.get("tv/" + location("top.mpd"), "User-Agent", "follower");
+        endAndBeginNext();
+
+        for (String agent : List.of("follower", "once", "newcomer")) {
+            assertThat(mpd("User-Agent", agent)).as(agent).contains(newestProgramme());
+        }
+        assertThat(mpd("User-Agent", "reloader")).contains("\"static\"", "hearthcast-edition=0");
+        assertThat(mpd("User-Agent", "reloader")).contains(newestProgramme());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ffmpegStaysAtAnMpdsEndUntilItIsStartedAgain(boolean sawTheEnd) throws Exception {
+        String[] opens = {"User-Agent", "Lavf/59.27.100", "Range", "bytes=0-"};
+        String[] reloads = {"User-Agent", "Lavf/59.27.100"};
+        entry = "top.mpd";
+        goOnAir();
+        mpd(opens);
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        while (sawTheEnd && !mpd(reloads).contains("\"static\"")) {
+            Thread.sleep(10);
+        }
+        replaceWith("b");
+
+        assertThat(mpd(reloads)).contains("\"static\"", "hearthcast-edition=0");
+        assertThat(mpd(reloads)).contains("\"static\"", "hearthcast-edition=0");
+        assertThat(mpd(opens)).contains(newestProgramme());
+        assertThat(mpd(reloads)).contains(newestProgramme());
+    }
+
+    @Test
+    void aPlayerThatKeptItsProgrammesIdStartsAfreshAtItsFirstUrl() throws Exception {
+        entry = "300.m3u8";
+        goOnAir();
+        for (int start = 0; start < 2; start++) {
+            cluster.get("tv/300.m3u8?" + cluster.get("tv/300.m3u8").uri().getRawQuery());
+        }
+        endAndBeginNext();
+
+        assertThat(cluster.text("tv/300.m3u8")).contains("300-3.m4s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ffmpegIsStoppedAtAnMpdsEndBySegmentsWithNoContent(boolean hasNextBegun) throws Exception {
+        String[] ffmpeg = {"User-Agent", "Lavf/59.27.100"};
+        String segment = "tv/hearthcast-live/0/2/%d.m4s?hearthcast-edition=0";
+        entry = "top.mpd";
+        goOnAir();
+        assertThat(cluster.get(segment.formatted(6), ffmpeg).statusCode()).isEqualTo(404);
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        if (hasNextBegun) {
+            replaceWith("b");
+        }
+        cluster.restartGateway();
+
+        assertThat(cluster.get(segment.formatted(4), ffmpeg).statusCode()).isEqualTo(200);
+        assertThat(cluster.get(segment.formatted(3), ffmpeg).statusCode()).isEqualTo(404);
+        assertThat(cluster.get(segment.formatted(6), ffmpeg).statusCode()).isEqualTo(204);
+        assertThat(cluster.get(segment.formatted(6)).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void anMpdEndsInTwoStepsThoughItsBoxRestartsAcrossTheEnd() throws Exception {
+        entry = "top.mpd";
+        goOnAir();
+        String updates = location("top.mpd");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        cluster.restartGateway();
+
+        assertThat(cluster.text("tv/" + updates))
+                .contains("\"dynamic\"", "mediaPresentationDuration", "minimumUpdatePeriod")
+                .contains("availabilityStartTime=\"2026-01-01T00:00:00Z\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPageGetsTheEndWithTheSegmentThatTheEncoderGaveItWith(boolean cameTogether) throws Exception {
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        encoder.segment(3, HIGH, LOW);
+        pass(cameTogether ? 0 : 1_000);
+        encoder.end(HIGH, LOW);
+        pass(1_000);
+        cluster.restartGateway();
+
+        assertThat(cluster.text(rung)).endsWith("300-3.m4s\n");
+        assertThat(forPage(rung)).endsWith(cameTogether ? "300-2.m4s\n" : "300-3.m4s\n");
+
+        pass(10_000);
+        assertThat(forPage(rung)).endsWith("300-3.m4s\n#EXT-X-ENDLIST\n");
+    }
+
+    @Test
+    void aPlayersReportsAreNoToken() throws Exception {
+        goOnAir();
+        assertThat(cluster.text("tv/300.m3u8?token=a&CMCD=bl%3D2100")).endsWith("300-2.m4s?token=a\n");
     }
 
     @Test
@@ -472,6 +595,22 @@ class ChannelPlayerTest extends ChannelStage {
             state = channel.poll(nowMs);
         }
         return state;
+    }
+
+    private String mpd(String... headers) throws Exception {
+        return new String(cluster.get("tv/top.mpd", headers).body(), UTF_8);
+    }
+
+    private String newestProgramme() {
+        return "hearthcast-programme=" + cluster.current("tv").programme() + "</Location>";
+    }
+
+    private String forPage(String playlist) throws Exception {
+        return new String(
+                        cluster.get(playlist, "User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN)
+                                .body(),
+                        UTF_8)
+                .replaceAll("\\?.*", "");
     }
 
     /** Where an MPD has its players fetch updates, under the title. */

@@ -115,6 +115,19 @@ class DashTest {
     }
 
     @Test
+    void ffmpegPlaysSingleFilesWithAToken() throws Exception {
+        Ffmpeg.run(folder, LADDER + "-single_file 1", "-adaptation_sets", SETS, "show.mpd");
+        cluster.publish(folder.resolve("show.mpd"), "show");
+
+        assertThat(Ffmpeg.frames(scratch, cluster.url("show/show.mpd?token=abc&user=1")))
+                .isNotEmpty()
+                .isEqualTo(Ffmpeg.frames(scratch, cluster.url("show/show.mpd")));
+        assertThat(cluster.get("show/show-stream0.mp4?token=abc;hearthcast;hearthcast-edition=9")
+                        .statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
     void shakasSingleFilesAreCutByTheirIndexAndPlayInDashJs() throws Exception {
         Ffmpeg.run(folder, Ffmpeg.source(3) + Ffmpeg.CODECS + "in.mp4");
         Files.writeString(folder.resolve("in.vtt"), "WEBVTT\n\n00:00.000 --> 00:02.000\nHello\n");

@@ -441,6 +441,25 @@ class GatewayTest {
     }
 
     @Test
+    void vlcWaitsOnInItsThirdRequestSinceItFollowsNoMoreRedirects() throws Exception {
+        cluster.retryAfterMs = 20_000;
+        cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK;
+        try (Socket vlc = new Socket(InetAddress.getLoopbackAddress(), cluster.port())) {
+            vlc.getOutputStream()
+                    .write(
+                            "GET /show/one.ts?hearthcast-waited-ms=14000 HTTP/1.1\r\nUser-Agent: VLC/3.0.21\r\nConnection: close\r\n\r\n"
+                                    .getBytes(UTF_8));
+            assertThat(vlc.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+            cluster.refuses = _ -> false;
+
+            assertThat(vlc.getInputStream().readAllBytes())
+                    .asString(UTF_8)
+                    .contains("HTTP/1.1 200")
+                    .endsWith("first");
+        }
+    }
+
+    @Test
     void aNewEditionUnderTheSameNamesReplacesCachedBytes() throws Exception {
         String tag = header(cluster.get("show/one.ts"), "ETag");
         HttpResponse<byte[]> unchanged = cluster.get("show/one.ts", "If-None-Match", "\"x\", W/" + tag);

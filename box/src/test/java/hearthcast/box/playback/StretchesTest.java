@@ -140,10 +140,23 @@ class StretchesTest extends PackageStage {
         assertThat(publish(new Edition(folder.resolve(top))).id()).isEqualTo(title.id());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEarlierTitlesSegmentUnderTwoInitializationsHasEachInItsPlace(boolean isHls) throws Exception {
+        String template = "<SegmentTemplate duration='2' initialization='%s.mp4' media='$Number$.mp4'/>";
+        Title title = isHls
+                ? publish(new Edition(write("v.m3u8", playlist(map("A"), "1.mp4", map("B") + "1.mp4"))))
+                : publishPeriods(template.formatted("A"), template.formatted("B"));
+        age(title, Map.of("hearthcast-order//2", "# 2 0\n# 2 0\n"));
+
+        assertThat(stretches(title, 2)).containsExactly("A1", "B1");
+    }
+
     @Test
     void anEarlierTitleThatIsMisreadGetsANewEdition() throws Exception {
         Title title = publish(new Edition(write("v.m3u8", playlist(map("A"), "1.mp4", map("B") + "1.mp4"))));
-        age(title, Map.of("hearthcast-order//2", "# 2 0\n# 2 0\n"));
+        age(title, Map.of());
+        assertThat(stretches(title, 2)).containsExactly("A1");
 
         assertThat(stretches(publish(new Edition(folder.resolve("v.m3u8"))), 2)).containsExactly("A1", "B1");
     }

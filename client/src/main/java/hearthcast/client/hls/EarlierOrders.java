@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out from a title's manifests what an index before the third format does not state. It knows a segment by its file's
- * name, so one that is listed under two initialisations gets the first. Publishing such a title again mends that.
+ * name, and by how often that has been played before.
  */
 final class EarlierOrders {
     private static final Pattern RANGE = Pattern.compile(" *([0-9]{1,18})-([0-9]{1,18}) *");
@@ -40,9 +40,9 @@ final class EarlierOrders {
     /** What one manifest says. */
     @FunctionalInterface
     private interface Manifest {
-        /** Null if it does not name the segment. */
+        /** Null if it does not name the segment. {@code nth} counts its earlier turns. */
         @Nullable
-        Place initializationOf(Place segment);
+        Place initializationOf(Place segment, int nth);
     }
 
     /**
@@ -72,12 +72,14 @@ final class EarlierOrders {
                 order.stream().map(one -> places.getOrDefault(one, Place.NONE)).toList();
         Manifest manifest = manifestOf(index, played);
         List<StatedStretch> stretches = new ArrayList<>();
+        Map<Segment, Integer> turns = new HashMap<>();
         Place last = null;
         for (int i = 0; i < order.size(); i++) {
             // One that is not named goes on from the last: it is the rest of a long segment, or of a SegmentList. A
             // rendition that is one file has its initialisation at its start.
             Place place = Objects.requireNonNullElse(
-                    manifest.initializationOf(played.get(i)), last != null ? last : Place.startOf(played.get(i).file));
+                    manifest.initializationOf(played.get(i), turns.merge(order.get(i), 1, Integer::sum) - 1),
+                    last != null ? last : Place.startOf(played.get(i).file));
             if (!place.equals(last)) {
                 Bytes bytes = place.to == Long.MAX_VALUE
                         ? Bytes.beforeMedia(place.file, index.files().getOrDefault(place.file, List.of()))
@@ -92,7 +94,7 @@ final class EarlierOrders {
 
     /** The first that names the most of them. Another rendition's may name some, such as a logo. */
     private static Manifest manifestOf(TitleIndex index, List<Place> segments) throws IOException {
-        Manifest best = _ -> null;
+        Manifest best = (_, _) -> null;
         long most = 0;
         for (var text : index.playlists().entrySet()) {
             if (most == segments.size()) {
@@ -102,7 +104,7 @@ final class EarlierOrders {
                     ? readMpd(text.getKey(), text.getValue())
                     : readPlaylist(text.getKey(), text.getValue());
             long named = segments.stream()
-                    .filter(segment -> one.initializationOf(segment) != null)
+                    .filter(segment -> one.initializationOf(segment, 0) != null)
                     .count();
             if (named > most) {
                 best = one;
@@ -113,8 +115,8 @@ final class EarlierOrders {
     }
 
     private static Manifest readPlaylist(String path, String text) {
-        Map<String, Place> ofFiles = new HashMap<>();
-        Map<String, Place> ofRanges = new HashMap<>();
+        Map<String, List<Place>> ofFiles = new HashMap<>();
+        Map<String, List<Place>> ofRanges = new HashMap<>();
         Place map = Place.NONE;
         Place range = Place.NONE;
         boolean isRanged = false;
@@ -128,31 +130,42 @@ final class EarlierOrders {
                 isRanged = true;
             } else if (uri != null && line.isUri()) {
                 if (isRanged) {
-                    ofRanges.putIfAbsent(range.from + " " + resolve(path, uri), map);
+                    ofRanges.computeIfAbsent(range.from + " " + resolve(path, uri), _ -> new ArrayList<>())
+                            .add(map);
                 } else {
-                    ofFiles.putIfAbsent(resolve(path, uri), map);
+                    ofFiles.computeIfAbsent(resolve(path, uri), _ -> new ArrayList<>())
+                            .add(map);
                 }
                 isRanged = false;
             }
         }
-        return segment -> ofRanges.getOrDefault(segment.from + " " + segment.file, ofFiles.get(segment.file));
+        return (segment, nth) -> inTurn(
+                ofRanges.getOrDefault(segment.from + " " + segment.file, ofFiles.getOrDefault(segment.file, List.of())),
+                nth);
     }
 
-    /** Periods may share a template. A segment is then of the one that starts last before it. */
-    private static @Nullable Place inSeries(List<Series> all, Place segment) {
-        Series best = null;
+    private static @Nullable Place inTurn(List<Place> listed, int nth) {
+        return listed.isEmpty() ? null : listed.get(Math.min(nth, listed.size() - 1));
+    }
+
+    /** Periods may share a template. A segment is then of those that start last before it. */
+    private static List<Place> inSeries(List<Series> all, Place segment) {
+        List<Series> best = new ArrayList<>();
         boolean hasBegun = false;
         for (Series one : all) {
             Matcher name = one.media.matcher(segment.file);
             if (name.matches()) {
                 boolean isBefore = name.groupCount() > 0 && one.first <= number(name.group(1));
-                if (best == null || (isBefore && (!hasBegun || one.first > best.first))) {
-                    best = one;
+                if (best.isEmpty() || (isBefore && (!hasBegun || one.first > best.getFirst().first))) {
+                    best.clear();
                     hasBegun = isBefore;
+                }
+                if (best.isEmpty() || one.first == best.getFirst().first) {
+                    best.add(one);
                 }
             }
         }
-        return best == null ? null : best.initialization;
+        return best.stream().map(Series::initialization).toList();
     }
 
     private static Series series(Map<String, String> one) {
@@ -238,7 +251,7 @@ final class EarlierOrders {
                     }
                 }
             }
-            return segment -> inSeries(all, segment);
+            return (segment, nth) -> inTurn(inSeries(all, segment), nth);
         } catch (XMLStreamException e) {
             throw new IOException(path + " cannot be read", e);
         }

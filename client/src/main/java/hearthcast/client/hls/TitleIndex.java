@@ -30,7 +30,7 @@ import java.util.zip.InflaterInputStream;
  * @param writtenMs by a live publisher's calendar, or 0
  * @param orders by track, how each rendition on demand is played. Empty in the formats before the third.
  * @param hasDeltas whether it and the later ones of its edition can be had by {@link IndexDeltas}
- * @param notes by subject, what a live publisher leaves for one that carries its programme on. Homes read only {@link #promising}.
+ * @param notes by subject, what a live publisher leaves for one that carries its programme on. Homes read only those named below.
  */
 public record TitleIndex(
         String entry,
@@ -44,6 +44,11 @@ public record TitleIndex(
         Map<String, String> notes) {
     /** Before a playlist's path, the subject of the note that it is {@link #promising}. */
     public static final String PROMISE_NOTE = "promises ";
+    /** Before a media playlist's path: its last segment came with an end that is being held back. */
+    public static final String ENDING_NOTE = "ending ";
+
+    /** Before the path of an MPD that has ended: its root element as it was while it ran. */
+    public static final String RUNNING_NOTE = "running ";
 
     private static final int FIRST_FORMAT = 1;
 
@@ -248,7 +253,7 @@ public record TitleIndex(
         return format;
     }
 
-    private static boolean isEnded(String manifest) {
+    public static boolean isEnded(String manifest) {
         return isMpd(manifest) ? manifest.contains(" type=\"static\"") : manifest.endsWith("#EXT-X-ENDLIST\n");
     }
 

@@ -86,6 +86,9 @@ final class LivePlaylist {
     /** It changes with the window, under that one's lock. */
     private @Nullable String edgeNote;
 
+    /** Whether the window's last segment was first listed together with an end. Under the same lock. */
+    private boolean cameWithEnd;
+
     private @Nullable Playlist latest;
     private List<Segment> listed = List.of();
     private long first;
@@ -180,6 +183,7 @@ final class LivePlaylist {
                 title.notes.put(EDGE_NOTE + path(), edgeNote);
             }
             title.notes.compute(TitleIndex.PROMISE_NOTE + path(), (_, _) -> window.showsPromises() ? "" : null);
+            title.notes.compute(TitleIndex.ENDING_NOTE + path(), (_, _) -> cameWithEnd && !over ? "" : null);
             return window.render(over, paceMs);
         }
     }
@@ -394,6 +398,7 @@ final class LivePlaylist {
             synchronized (window) {
                 seam = window.update(
                         source, tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));
+                cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
                 edgeNote = taken.isEmpty()
                         ? edgeNote
                         : track.track() + " " + taken.getLast().sequence + " " + taken.getLast().number;

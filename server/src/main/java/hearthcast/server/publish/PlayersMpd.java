@@ -2,6 +2,7 @@ package hearthcast.server.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.LivePeriod.Series;
@@ -217,6 +218,7 @@ final class PlayersMpd {
         root.setAttribute("minimumUpdatePeriod", Mpd.duration(Math.max(1000, segmentMs() / 2)));
         root.removeAttribute("mediaPresentationDuration");
         if (ended) {
+            title.notes.put(TitleIndex.RUNNING_NOTE + path, Xml.text((Element) root.cloneNode(false)));
             Mpd.makeStatic(root, lengthMs(shown.getLast()));
         }
         return withPublishTime(root);

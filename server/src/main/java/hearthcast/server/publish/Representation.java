@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.MpdTemplates;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.publish.Locator.Found;
@@ -33,8 +34,6 @@ final class Representation {
     static final int MAX_SEGMENTS = 500_000;
 
     private static final int MOST_MIRRORS = 8;
-    private static final Pattern IDENTIFIER =
-            Pattern.compile("\\$(?:(RepresentationID|Number|Bandwidth|Time)(?:%0?([0-9]{1,2})?[diu])?)?\\$");
     private static final Pattern FRACTION = Pattern.compile("[0-9]{1,9}\\.([0-9]*[1-9])0*");
 
     /** A browser can still count from 1970 in it. */
@@ -497,16 +496,7 @@ final class Representation {
     }
 
     String fill(String template, long number, long time) {
-        return IDENTIFIER
-                .matcher(template)
-                .replaceAll(found -> Matcher.quoteReplacement(
-                        switch (found.group(1)) {
-                            case null -> "$";
-                            case "RepresentationID" -> element().getAttribute("id");
-                            case "Bandwidth" -> padded(bandwidth(), found.group(2));
-                            case "Number" -> padded(number, found.group(2));
-                            default -> padded(time, found.group(2));
-                        }));
+        return MpdTemplates.fill(template, element().getAttribute("id"), this::bandwidth, number, time);
     }
 
     /** Changes its template as {@code rename} changes the URL of any one segment. */
@@ -518,7 +508,7 @@ final class Representation {
                         !Pattern.compile(one + "[0-9]+~").matcher(written).find())
                 .findFirst()
                 .orElseThrow();
-        String plain = IDENTIFIER.matcher(written).replaceAll(found -> {
+        String plain = MpdTemplates.IDENTIFIER.matcher(written).replaceAll(found -> {
             if (!"Number".equals(found.group(1)) && !"Time".equals(found.group(1))) {
                 return Matcher.quoteReplacement(fill(found.group(), 0, 0));
             }
@@ -661,11 +651,6 @@ final class Representation {
             throw bad(name + "=\"" + text + "\" is not a whole number");
         }
         return text == null ? absent : Long.parseLong(text.split("\\.", 2)[0]);
-    }
-
-    private static String padded(long value, @Nullable String width) {
-        String digits = Long.toString(value);
-        return "0".repeat(width == null ? 0 : Math.max(0, Integer.parseInt(width) - digits.length())) + digits;
     }
 
     /** Collects runs of equal segments, in time that does not depend on how many are left out. */
