@@ -22,3 +22,6 @@ Two rungs of 24 s and 240 pictures, two of whose top segments are too large for 
 | fMP4, lower rung in stereo | No | 240, 240 | 240, 240 | 240, 240 | 240, 240 |
 
 mpv and GStreamer gave 24.0 s of sound each time.
+
+VLC could not be judged there: its file output begins anew at each change of size, and it gave up on the padded fMP4 from nginx too. In a second run, with rungs of one size, separate sound and only the MPEG-TS padded, it gave 23.9 to 24.0 s of sound everywhere.
+It showed 238 and 235 pictures in MPEG-TS. In fMP4, where it is never given an automatic stream, it showed 239 and 218, and 239 and 224 when cut by time. That loss was not traced.

@@ -7,3 +7,4 @@
 **Fix.** In its third request VLC gets that interim answer in place of each further redirect. Only there, since an older VLC may not take it, and would have stopped anyway.
 
 **Test.** `GatewayTest.vlcWaitsOnInItsThirdRequestSinceItFollowsNoMoreRedirects`.
+On real processes, VLC then played all 12 s of a film's sound, through a segment that needed 27 s.
