@@ -100,11 +100,6 @@ final class OpenTitle {
         return playback;
     }
 
-    @Nullable
-    Contents lastIndex() {
-        return index;
-    }
-
     Mixture mixture() {
         return mixture;
     }

@@ -2,6 +2,7 @@ package hearthcast.server.publish;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,8 +33,7 @@ record Declared(List<String> codecs, Set<String> languages) {
 
     static Declared of(@Nullable String codecs, Set<String> languages) {
         return new Declared(
-                Stream.ofNullable(codecs)
-                        .flatMap(all -> Stream.of(all.split(",", -1)))
+                Stream.of(Objects.requireNonNullElse(codecs, "").split(",", -1))
                         .map(codec -> codec.strip().toLowerCase(Locale.ROOT))
                         .toList(),
                 languages);
