@@ -7,8 +7,8 @@
 **Cause.** A player's programme was only in its URL, and these were never given that URL. Redirecting everyone breaks scripts.
 
 **Fix.** `Reloaders`, from [the work that was never released](../unreleased-work.md), remembers who reloads a bare URL, and shows it its own end once. It now goes by behaviour alone: a client that comes back with the id by itself is forgotten,
-whatever it calls itself. It remembers for three segments and 30 s, where 7 s had been too short for the case. A programme that has no end gives 404 for 5 s.
+whatever it calls itself. It remembers for three segments and 30 s, where 7 s had been too short for the case. A programme that has no end gives 404 for 5 s. `ReloadersFile` keeps the clients through a restart.
 
 **Cost.** A newcomer with the same address, agent and URL within that time gets the old end once.
 
-**Tests.** `ChannelPlayerTest.anUnknownPlayerThatStartsAtARungIsNotLedPastAnEndBetweenTwoReloads`, which was expected to fail, and the four after it.
+**Tests.** `ChannelPlayerTest.anUnknownPlayerThatStartsAtARungIsNotLedPastAnEndBetweenTwoReloads`, which was expected to fail, those of first URLs beside it, and `ReloadersTest`.

@@ -85,8 +85,10 @@ public final class BoxProcess implements AutoCloseable {
                 title -> directory.listing().fallback(title),
                 () -> directory.listing().leavesOut(host.id()),
                 directory.played());
-        Gateway gateway =
-                settings.gateway() == null ? null : resources.add(Gateway.start(settings.gateway(), fetcher, pilot));
+        Gateway gateway = settings.gateway() == null
+                ? null
+                : resources.add(
+                        Gateway.start(settings.gateway(), fetcher, pilot, dataDir.resolve("live-players.json")));
         if (gateway != null) {
             Thread.ofPlatform().daemon().name("warm-up").start(WarmUp::run);
         }

@@ -15,12 +15,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A home's HLS server. One event loop parses HTTP; each connection's requests are answered in order on a virtual thread.
@@ -40,16 +42,18 @@ public final class Gateway implements AutoCloseable {
 
     private final EventLoopGroup loop =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
+    private final Reloaders reloaders;
     private final Responder responder;
     private final Channel listener;
 
     /** The loop's own. */
     private final Set<PlayerConnection> connections = new HashSet<>();
 
-    private Gateway(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot) {
+    private Gateway(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot, @Nullable Path playersFile) {
         InetSocketAddress listen = settings.listen();
         fetcher.readAhead(READ_AHEAD);
-        responder = new Responder(fetcher, pilot, settings);
+        reloaders = new Reloaders(playersFile, System::nanoTime);
+        responder = new Responder(fetcher, pilot, settings, reloaders);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
@@ -75,7 +79,12 @@ public final class Gateway implements AutoCloseable {
 
     /** Starts listening. Port 0 takes any free port. */
     public static Gateway start(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot) {
-        return new Gateway(settings, fetcher, pilot);
+        return new Gateway(settings, fetcher, pilot, null);
+    }
+
+    /** One that remembers its live players through a restart. */
+    public static Gateway start(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot, Path playersFile) {
+        return new Gateway(settings, fetcher, pilot, playersFile);
     }
 
     public InetSocketAddress address() {
@@ -89,6 +98,7 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void close() {
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        reloaders.close();
     }
 
     /** A full table makes room by dropping whichever connection has kept the gateway waiting longest. */

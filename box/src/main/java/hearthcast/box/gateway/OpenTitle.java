@@ -59,8 +59,8 @@ final class OpenTitle {
     /** When a player last got a segment after which the index lists more than {@link #STALE_NS} to play. */
     private volatile long rewoundNs;
 
-    private @Nullable Unavailable failure;
-    private long failedNs;
+    private volatile @Nullable Unavailable failure;
+    private volatile long failedNs;
     private long movedNs;
     private long doubtAfterNs;
 
@@ -115,10 +115,11 @@ final class OpenTitle {
         return index;
     }
 
-    /** The index that is at hand, unless it may be badly out of date. */
+    /** The index that is at hand, unless it may be badly out of date and a look for a newer one has not lately failed. */
     @Nullable
     Contents knownIndex() {
-        return title.live() && isStale() ? null : index;
+        boolean hasFailed = failure != null && clockNs.getAsLong() - failedNs < STALE_NS;
+        return title.live() && isStale() && !hasFailed ? null : index;
     }
 
     /**
@@ -159,10 +160,11 @@ final class OpenTitle {
     void requireUsefulPlaylists(Caller caller) throws Unavailable {
         long nowNs = clockNs.getAsLong();
         if (title.live()
+                && !hasEnded()
                 && nowNs - confirmedNs > STALE_NS
                 && nowNs - rewoundNs > STALE_NS
                 && rewinders.placeOf(caller).stream().noneMatch(this::isFarFromEnd)) {
-            throw Objects.requireNonNullElseGet(newerIsMissing, Patience::exhausted);
+            throw Objects.requireNonNullElseGet(isStale() ? failure : newerIsMissing, Patience::exhausted);
         }
     }
 
@@ -209,7 +211,12 @@ final class OpenTitle {
     }
 
     private boolean isStale() {
-        return clockNs.getAsLong() - lookedNs > STALE_NS;
+        return clockNs.getAsLong() - lookedNs > STALE_NS && !hasEnded();
+    }
+
+    private boolean hasEnded() {
+        Contents known = index;
+        return known != null && known.index().hasEnded();
     }
 
     private Contents refresh(Patience patience, Need need, long askedNs) throws Unavailable, InterruptedException {

@@ -95,12 +95,7 @@ final class OpenTitles {
         boolean isReplaced = !target.programme().isEmpty() && isReplaced(title);
         Contents contents = opened.knownIndex();
         if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
-            Document listed = contents == null ? null : contents.document(target.path());
-            contents = opened.currentIndex(
-                    request.patience(), listed != null && !listed.isXml() && !listed.listsPlaylists() && !isReplaced);
-            boolean isFound = contents.document(target.path()) != null
-                    || holds(contents.index().files().get(target.file()), request);
-            contents = isFound && !isReplaced ? contents : opened.certainIndex(request.patience());
+            contents = refreshed(opened, contents, request, isReplaced);
             trim();
         }
         while (isPromised(contents, request)) {
@@ -149,6 +144,30 @@ final class OpenTitles {
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");
+    }
+
+    /** An index that cannot be renewed still names its files, and may have playlists for a rewound player. */
+    private static Contents refreshed(OpenTitle opened, @Nullable Contents known, Request request, boolean isReplaced)
+            throws Unavailable, InterruptedException {
+        Document listed = known == null ? null : known.document(request.target().path());
+        try {
+            Contents current = opened.currentIndex(
+                    request.patience(), listed != null && !listed.isXml() && !listed.listsPlaylists() && !isReplaced);
+            return names(current, request) && !isReplaced ? current : opened.certainIndex(request.patience());
+        } catch (Unavailable e) {
+            Contents last = opened.lastIndex();
+            if (last == null
+                    || !names(last, request)
+                    || (isReplaced && last.document(request.target().path()) != null)) {
+                throw e;
+            }
+            return last;
+        }
+    }
+
+    private static boolean names(Contents contents, Request request) {
+        return contents.document(request.target().path()) != null
+                || holds(contents.index().files().get(request.target().file()), request);
     }
 
     /**

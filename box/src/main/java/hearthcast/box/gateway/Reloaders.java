@@ -3,9 +3,13 @@ package hearthcast.box.gateway;
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.core.catalog.Title;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +30,7 @@ final class Reloaders {
     private static final Duration RETRIES = Duration.ofSeconds(5);
 
     /** @param url a hash of its title, path and token, which may be long */
-    private record Key(Caller caller, int url) {
+    record Key(Caller caller, int url) {
         static Key of(Request request) {
             Target target = request.target();
             return new Key(
@@ -34,7 +38,7 @@ final class Reloaders {
         }
     }
 
-    private enum Habit {
+    enum Habit {
         /** It was given a URL with the id, and may keep it. */
         UNKNOWN,
         /** It is shown the end once, since its next request may be a fresh start. */
@@ -52,9 +56,41 @@ final class Reloaders {
 
     private final SequencedMap<Key, Visit> visits = new LinkedHashMap<>();
     private final LongSupplier clockNs;
+    private final @Nullable ReloadersFile file;
+    private Set<ReloadersFile.Row> saved = Set.of();
 
-    Reloaders(LongSupplier clockNs) {
+    /** A client was not away while its box was, so the time of those in the file starts afresh. */
+    Reloaders(@Nullable Path path, LongSupplier clockNs) {
         this.clockNs = clockNs;
+        file = path == null ? null : new ReloadersFile(path);
+        if (file != null) {
+            saved = Set.copyOf(file.read());
+            saved.forEach(row -> visits.put(
+                    row.key(),
+                    new Visit(row.programme(), row.habit(), false, row.awayNs(), clockNs.getAsLong() + row.awayNs())));
+        }
+    }
+
+    /** Leaves the file with only those who are still there. */
+    void close() {
+        save();
+        if (file != null) {
+            file.flush();
+        }
+    }
+
+    private synchronized void save() {
+        visits.values().removeIf(visit -> clockNs.getAsLong() - visit.untilNs > 0);
+        Set<ReloadersFile.Row> rows = new HashSet<>();
+        visits.forEach((key, visit) -> {
+            if (visit.habit != Habit.UNKNOWN) {
+                rows.add(new ReloadersFile.Row(key, visit.programme, visit.habit, visit.awayNs));
+            }
+        });
+        if (file != null && !rows.equals(saved)) {
+            saved = rows;
+            file.writeSoon(List.copyOf(rows));
+        }
     }
 
     /** The request with its client's programme, if the name has gone on to another. */
@@ -107,6 +143,7 @@ final class Reloaders {
         if (visits.size() > MOST) {
             visits.pollFirstEntry();
         }
+        save();
     }
 
     /** Null once it has been shown the end. A client that has to be given its programme's id twice does not keep it. */

@@ -34,12 +34,13 @@ final class Responder {
     private final OpenTitles titles;
     private final AutoStreams streams;
     private final Starts starts;
-    private final Reloaders reloaders = new Reloaders(System::nanoTime);
+    private final Reloaders reloaders;
     private final FallbackMpds fallbackMpds = new FallbackMpds();
     private final Pilot pilot;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
-    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings) {
+    Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, Reloaders reloaders) {
+        this.reloaders = reloaders;
         this.pilot = pilot;
         admission = new Admission(settings.origins(), settings.hosts());
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));

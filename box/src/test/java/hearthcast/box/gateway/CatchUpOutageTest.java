@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.box.playback.MemoryCluster;
+import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.publish.LiveStream;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -32,12 +34,14 @@ class CatchUpOutageTest {
     private String address = "tv";
     private final OpenTitles titles = new OpenTitles(cluster, new Memory(1 << 20), 1 << 26, () -> nowNs);
     private Title title;
+    private Path playlist;
+    private LiveStream stream;
 
     @BeforeEach
     void missAnIndex(@TempDir Path dir) throws Exception {
-        Path playlist = dir.resolve("live.m3u8");
+        playlist = dir.resolve("live.m3u8");
         encode(playlist, 5);
-        LiveStream stream = new LiveStream(playlist, 0, _ -> {});
+        stream = new LiveStream(playlist, 0, _ -> {});
         title = stream.start(cluster, "live", 0);
         encode(playlist, LISTED);
         stream.poll(cluster, 3_000);
@@ -97,6 +101,39 @@ class CatchUpOutageTest {
         pass(14);
         find("4.ts");
         assertRefused("live.m3u8");
+    }
+
+    @Test
+    void aRewoundPlayerPlaysOnWithNoWordOfTheChannelAtAll() throws Exception {
+        loseAllIndexes();
+        for (int number = 3; number < 20; number++) {
+            assertThat(find("live.m3u8")).isInstanceOf(Found.Text.class);
+            play(number);
+        }
+        pass(60);
+        play(LISTED - 1);
+        assertRefused("live.m3u8");
+        assertRefused(LISTED + ".ts");
+    }
+
+    @Test
+    void aRecordingNeedsNoNewerIndex() throws Exception {
+        Files.writeString(playlist, Files.readString(playlist) + "#EXT-X-ENDLIST\n");
+        for (long atMs = 9_000; stream.poll(cluster, atMs); ) {
+            atMs += 3_000;
+        }
+        cluster.refuses = _ -> false;
+        pass(1);
+        find("live.m3u8");
+        loseAllIndexes();
+        pass(60);
+
+        play(LISTED);
+        assertThat(find("live.m3u8")).isInstanceOf(Found.Text.class);
+    }
+
+    private void loseAllIndexes() {
+        cluster.stored.keySet().removeIf(key -> SegmentKey.track(key) != TrackLayout.FIRST_MEDIA_TRACK);
     }
 
     private void play(int number) throws Exception {

@@ -1,0 +1,63 @@
+package hearthcast.box.gateway;
+
+import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps what {@link Reloaders} knows through a restart. No request waits for the disk, or fails with it. Thread-safe. */
+final class ReloadersFile {
+    private static final Logger LOG = LoggerFactory.getLogger(ReloadersFile.class);
+    /** Spares a box's flash if a client has a new token for every request. */
+    private static final Duration BETWEEN_WRITES = Duration.ofSeconds(5);
+
+    record Row(Reloaders.Key key, long programme, Reloaders.Habit habit, long awayNs) {}
+
+    private final Path file;
+    private final AtomicReference<@Nullable List<Row>> unwritten = new AtomicReference<>();
+    private volatile long nextWriteNs = System.nanoTime();
+
+    ReloadersFile(Path file) {
+        this.file = file;
+    }
+
+    List<Row> read() {
+        try {
+            return Files.exists(file)
+                    ? List.of(Json.MAPPER.readValue(Files.readAllBytes(file), Row[].class))
+                    : List.of();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("{} cannot be read, so live players count as new: {}", file, e.toString());
+            return List.of();
+        }
+    }
+
+    void writeSoon(List<Row> rows) {
+        if (unwritten.getAndSet(rows) == null) {
+            CompletableFuture.delayedExecutor(
+                            nextWriteNs - System.nanoTime(), TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+                    .execute(this::flush);
+        }
+    }
+
+    synchronized void flush() {
+        nextWriteNs = System.nanoTime() + BETWEEN_WRITES.toNanos();
+        List<Row> rows = unwritten.getAndSet(null);
+        try {
+            if (rows != null) {
+                DurableFiles.write(file, Json.MAPPER.writeValueAsBytes(rows));
+            }
+        } catch (IOException e) {
+            LOG.warn("{} cannot be written: {}", file, e.toString());
+        }
+    }
+}
