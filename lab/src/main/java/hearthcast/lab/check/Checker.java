@@ -1,6 +1,7 @@
 package hearthcast.lab.check;
 
 import hearthcast.BadInput;
+import hearthcast.lab.record.RecordContents;
 import hearthcast.lab.record.RowKind;
 import hearthcast.lab.record.RunFacts;
 import hearthcast.lab.report.Findings;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -63,7 +65,39 @@ public final class Checker {
             Arrays.stream(Promise.values())
                     .forEach(promise -> findings.unproven(promise, "writer " + writer + " stopped before the end"));
         }
+        if (folders.isListed()) {
+            requireWhole(folders, reader.evidence);
+        }
         return reader.evidence.finish(reader.hasSeveralOrigins());
+    }
+
+    /** Finds the rows, files and hosts whose loss leaves the rest well formed. */
+    private static void requireWhole(RecordFolders folders, Evidence evidence) {
+        Set<Integer> present = new HashSet<>();
+        int hosts = 1;
+        int hostsWithoutHomes = 0;
+        for (Path list : folders.files(RecordContents.GLOB)) {
+            if (RecordFolders.isCutShort(list)) {
+                continue;
+            }
+            RecordContents contents = RecordContents.read(list);
+            present.add(contents.host());
+            hosts = contents.hosts();
+            hostsWithoutHomes = contents.hostsWithoutHomes();
+            contents.shortenedBeside(list)
+                    .forEach(file -> Arrays.stream(RowKind.values())
+                            .filter(kind -> kind.isIn(file))
+                            .forEach(kind -> evidence.cutShort(file, RecordReader.restingOn(kind))));
+        }
+        for (int host = 0; host < hosts; host++) {
+            if (!present.contains(host)) {
+                for (Promise promise : host < hostsWithoutHomes ? List.of(Promise.CAP) : List.of(Promise.values())) {
+                    evidence.findings.unproven(
+                            promise,
+                            "host " + host + " is left out, or did not finish: it has no " + RecordContents.GLOB);
+                }
+            }
+        }
     }
 
     /**

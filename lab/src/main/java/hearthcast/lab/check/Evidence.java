@@ -106,8 +106,9 @@ final class Evidence {
     /** The file has lost its end, and those promises rest on what was there. */
     synchronized void cutShort(Path file, List<Promise> promises) {
         String name = file.getFileName().toString();
-        filesCutShort.add(name);
-        promises.forEach(promise -> findings.unproven(promise, name + " is cut short"));
+        if (filesCutShort.add(name)) {
+            promises.forEach(promise -> findings.unproven(promise, name + " is cut short"));
+        }
     }
 
     void ask(long request, RequestRule.Ask ask, Score score) {

@@ -59,9 +59,9 @@ final class RecordFolders {
         if (files.isEmpty()) {
             return reported(dirs.getFirst().resolve(Report.JSON_FILE));
         }
-        RunFacts run = RunFile.read(files.getFirst());
+        RunFacts run = RunFile.read(files.getFirst()).run();
         for (Path file : files) {
-            if (!RunFile.read(file).equals(run)) {
+            if (!RunFile.read(file).run().equals(run)) {
                 throw new BadInput(file + " and " + files.getFirst() + " describe different runs");
             }
         }
@@ -71,6 +71,11 @@ final class RecordFolders {
     /** Whether Hearthcast wrote the record, and not another program. */
     boolean isOwn() {
         return !runFiles().isEmpty();
+    }
+
+    /** Whether every host was to list its files at the end. */
+    boolean isListed() {
+        return runFiles().stream().anyMatch(file -> RunFile.read(file).listed());
     }
 
     private List<Path> runFiles() {

@@ -1,5 +1,6 @@
 package hearthcast.lab.cli;
 
+import hearthcast.common.process.FolderLock;
 import hearthcast.daemon.cli.Options;
 import hearthcast.lab.check.Checker;
 import hearthcast.lab.drill.Drill;
@@ -7,9 +8,11 @@ import hearthcast.lab.drill.DrillFailed;
 import hearthcast.lab.drill.DrillRequest;
 import hearthcast.lab.drill.HostedServer;
 import hearthcast.lab.fleet.Fleet;
+import hearthcast.lab.record.RecordContents;
 import hearthcast.lab.report.Report;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.rig.Rig;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,8 +71,14 @@ final class DrillCommands {
         Integer sample;
 
         @Override
-        public Integer call() throws InterruptedException {
+        public Integer call() throws IOException, InterruptedException {
             Drill drill = new Drill(request());
+            try (FolderLock _ = FolderLock.take(out)) {
+                return run(drill);
+            }
+        }
+
+        private int run(Drill drill) throws InterruptedException {
             PrintWriter results = spec.commandLine().getOut();
             Drill.Outcome outcome;
             try {
@@ -79,10 +88,13 @@ final class DrillCommands {
                 return 1;
             }
             outcome.problems().forEach(problem -> spec.commandLine().getErr().println("hearthcast: " + problem));
-            if (!drill.plan().isAlone()) {
-                if (drill.plan().sampleOneIn() > 1) {
-                    Checker.condense(out);
-                }
+            Plan plan = drill.plan();
+            if (!plan.isAlone() && plan.sampleOneIn() > 1) {
+                Checker.condense(out);
+            }
+            int hosts = plan.hosts().size();
+            RecordContents.write(out, plan.hostIndex(), hosts, plan.serverHosts() < hosts ? plan.serverHosts() : 0);
+            if (!plan.isAlone()) {
                 results.println(outcome.load());
                 results.println("Gather every host's folder, then run: hearthcast check DIR...");
                 return outcome.problems().isEmpty() ? 0 : 1;

@@ -1,6 +1,7 @@
 package hearthcast.lab.cli;
 
 import hearthcast.BadInput;
+import hearthcast.common.process.FolderLock;
 import hearthcast.daemon.cli.Options;
 import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.report.Report;
@@ -109,15 +110,17 @@ final class SimCommand implements Callable<Integer> {
                         counters)
                 .onThreads(threads);
         createFolder(out);
-        // An earlier run's record would not match this run's report.
-        CsvRecorder.clear(out);
-        Report report = noRecord ? simulator.runUnrecorded() : simulator.runRecorded(out);
-        report.writeTo(out);
-        spec.commandLine().getOut().println(report.summary().stripTrailing());
-        return report.kept() ? 0 : 1;
+        try (FolderLock _ = FolderLock.take(out)) {
+            // An earlier run's record would not match this run's report.
+            CsvRecorder.clear(out);
+            Report report = noRecord ? simulator.runUnrecorded() : simulator.runRecorded(out);
+            report.writeTo(out);
+            spec.commandLine().getOut().println(report.summary().stripTrailing());
+            return report.kept() ? 0 : 1;
+        }
     }
 
-    private boolean runRandom(int runs) {
+    private boolean runRandom(int runs) throws IOException {
         Options.requireWithin("--random", runs, 1, MOST_RANDOM_RUNS);
         Options.requireWithin("--seed", seed, Long.MIN_VALUE, Long.MAX_VALUE - (runs - 1));
         if (out != null && runs > 1) {
@@ -131,7 +134,9 @@ final class SimCommand implements Callable<Integer> {
             trials = RandomTrial.runAll(first, runs, chosen, log());
         } else {
             createFolder(out);
-            trials = List.of(RandomTrial.replay(first, chosen, out, log(), counters));
+            try (FolderLock _ = FolderLock.take(out)) {
+                trials = List.of(RandomTrial.replay(first, chosen, out, log(), counters));
+            }
         }
         List<RandomTrial> failed =
                 trials.stream().filter(trial -> !trial.passed()).toList();

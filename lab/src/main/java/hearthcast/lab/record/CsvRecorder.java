@@ -81,6 +81,7 @@ public final class CsvRecorder implements Recorder {
             if (runs.isEmpty() && !record.isEmpty()) {
                 throw notOurs(record.getFirst());
             }
+            record.addAll(ours(folder, RecordContents.GLOB, RecordContents.OPENING));
             record.addAll(runs);
             for (Path file : record) {
                 Files.delete(file);

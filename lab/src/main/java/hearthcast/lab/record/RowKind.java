@@ -1,6 +1,7 @@
 package hearthcast.lab.record;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +48,12 @@ public enum RowKind {
     /** What its header begins with, also in a record from before {@code faults} gained its last column. */
     String opening() {
         return this == FAULTS ? header.substring(0, header.lastIndexOf(',')) : header;
+    }
+
+    /** Whether Hearthcast would have written this kind to a file of that name. */
+    public boolean isIn(Path file) {
+        String name = file.getFileName().toString();
+        return name.startsWith(word(this) + "-") && name.endsWith(".csv");
     }
 
     public String header() {

@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.lab.check.Audit;
 import hearthcast.lab.check.Checker;
 import hearthcast.lab.record.CsvRecorder;
+import hearthcast.lab.record.RecordContents;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.record.RunFacts;
 import hearthcast.lab.report.Report;
@@ -96,6 +97,7 @@ public final class Simulator {
     public Report runRecorded(Path folder) {
         CsvRecorder.clear(folder);
         simulate(lane -> CsvRecorder.buffered(folder, "sim-" + lane, run), _ -> {});
+        RecordContents.write(folder);
         return Checker.check(List.of(folder));
     }
 

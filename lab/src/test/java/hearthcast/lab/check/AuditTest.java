@@ -6,6 +6,7 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.ReceiptState;
+import hearthcast.lab.record.RecordContents;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.record.RunFacts;
 import hearthcast.lab.record.Timing;
@@ -44,6 +45,7 @@ class AuditTest {
             evening(online, online, broken, audit::advance);
             evening(files, files, broken, _ -> {});
         }
+        RecordContents.write(dir);
         Report report = audit.finish();
         assertThat(Arrays.stream(Promise.values())
                         .filter(promise -> !report.kept(promise))
@@ -81,10 +83,10 @@ class AuditTest {
                 Recorder second = CsvRecorder.durable(boxes, "boxes", run(3))) {
             evening(first, second, broken, _ -> {});
         }
-        Report full = Checker.check(List.of(viewers, boxes));
+        Report full = checkHosts(viewers, boxes);
         Checker.condense(viewers);
         Checker.condense(boxes);
-        Report condensed = Checker.check(List.of(viewers, boxes));
+        Report condensed = checkHosts(viewers, boxes);
 
         assertThat(viewers.resolve("record/asks-viewers.csv")).doesNotExist();
         assertThat(condensed.violations()).isEqualTo(full.violations()).hasSize(broken == null ? 0 : 1);
@@ -92,6 +94,12 @@ class AuditTest {
         assertThat(condensed.json().at("/checked/boxes").asInt()).isBetween(1, BOXES - 1);
         assertThat(figures(condensed).without("checked"))
                 .isEqualTo(figures(full).without("checked"));
+    }
+
+    private static Report checkHosts(Path first, Path second) {
+        RecordContents.write(first, 0, 2, 0);
+        RecordContents.write(second, 1, 2, 0);
+        return Checker.check(List.of(first, second));
     }
 
     @Test
