@@ -10,6 +10,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 TOOLS = Path(__file__).resolve().parent
 sys.path += [str(TOOLS / "audit"), str(TOOLS / "shortage")]
+import drill_rules
 import takeovers
 from cluster import Cluster, Stuck
 
@@ -54,6 +55,41 @@ class Freezes(unittest.TestCase):
         excused = [(name, site) for name, site in cases if not list(takeovers.freezes(name, self.trial(site, 0, 33)))]
         self.assertEqual(excused, [("cut-from-control", "west")])
         self.assertTrue(list(takeovers.freezes("cut-from-control", self.trial("west", 0, 34))))
+
+
+class Totals(unittest.TestCase):
+    PROOFS = [(0, 300), (1, 400), (2, 500)]
+
+    @staticmethod
+    def record(receipts, proofs=PROOFS):
+        """One grant, whose first lease was cut off. A segment has 500 bytes. Both lists pair a lease's number with bytes."""
+        return {
+            "scenario": {"catalog": {"ladder_kbps": [1], "segment_s": 4}},
+            "spent": [{"lease": "7.1.0", "at_us": 1}],
+            "carried": [{"lease": f"7.1.{n}", "count": count, "bytes": size, "at_us": 2} for n, size in proofs for count in ("received", "proven")],
+            "receipts": [{"lease": f"7.1.{n}", "box": "7", "bytes": size, "state": "acked"} for n, size in receipts],
+        }
+
+    def test_honest_ones_pass(self):
+        for receipts in [(2, 1200)], [(1, 700), (2, 500)], self.PROOFS:
+            with self.subTest(receipts):
+                self.assertEqual(list(drill_rules.paid_for_verified(self.record(receipts))), [])
+
+    def test_others_fail(self):
+        records = {
+            "two overlap": self.record([(1, 700), (2, 1200)]),
+            "more than was proved": self.record([(2, 1201)]),
+            "less than was proved": self.record([(2, 1199)]),
+            "named after a lease that was never proved": self.record([(3, 1200)]),
+            "over a segment in one lease": self.record([(1, 801)], [(0, 300), (1, 501)]),
+            "one proof counted twice": self.record([(2, 1700)], [*self.PROOFS, (2, 500)]),
+        }
+        for spoil in drill_rules.overlap, drill_rules.pass_a_segment:
+            records[spoil.__name__] = self.record([(2, 1200)])
+            spoil(records[spoil.__name__])
+        for name, record in records.items():
+            with self.subTest(name):
+                self.assertRegex("".join(drill_rules.paid_for_verified(record)), "^receipt 7.1")
 
 
 class Shortage(unittest.TestCase):

@@ -270,6 +270,21 @@ def carry_less(r, count):
     r["carried"].append({"lease": receipt["lease"], "count": count, "bytes": receipt["bytes"] - 1, "at_us": 0})
 
 
+def overlap(r):
+    """A total's first lease is also paid by an earlier total. Each is for just what was proved in its range."""
+    proven = {proof["lease"]: proof["bytes"] for proof, _ in proofs(r)}
+    last, earlier = next((last, lease) for last, leases in ranges(r).items() for lease in leases if lease != last and lease in proven)
+    r["receipts"] += [row | {"lease": earlier, "bytes": proven[earlier]} for row in r["receipts"] if row["lease"] == last]
+
+
+def pass_a_segment(r):
+    """One lease carries, proves and is paid more than any segment has."""
+    lease, catalog = r["receipts"][0]["lease"], r["scenario"]["catalog"]
+    for row in r["receipts"] + r["carried"]:
+        if row["lease"] == lease and row["bytes"]:
+            row["bytes"] += max(catalog["ladder_kbps"]) * catalog["segment_s"] * 125
+
+
 def forfeit(r, those_cut_off):
     lost = {proof["lease"] for proof, cut_off in proofs(r) if cut_off == those_cut_off}
     r["receipts"] = [row for row in r["receipts"] if row["lease"] not in lost]
@@ -319,6 +334,8 @@ RULES = {
         lambda r: r["receipts"][0].update(bytes=r["receipts"][0]["bytes"] - 1),
         lambda r: carry_less(r, "received"),
         lambda r: carry_less(r, "sound"),
+        overlap,
+        pass_a_segment,
         lambda r: forfeit(r, True),
         lambda r: forfeit(r, False),
     ],

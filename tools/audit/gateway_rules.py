@@ -4,6 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
+import automatic
 from drill_rules import first, group
 from story import HIGH_CAP_MBPS, LOW_CAP_MBPS
 from viewers import RUNGS, content
@@ -24,6 +25,8 @@ def load(folder):
     for request in record["request"]:
         request.update({"status": 0, "headers": {}, "text": "no answer", "began": request["at"], "at": math.inf})
         request.update(answers.get(request["id"], {}))
+    record["automatic"] = [q for q in record["request"] if q["title"] == automatic.TITLE]
+    record["request"] = [q for q in record["request"] if q["title"] != automatic.TITLE]
     return record
 
 
@@ -304,6 +307,7 @@ RULES = {
         lambda r: whole(r).update(status=503),
     ],
     viewing_goes_on: [lambda r: whole(r).update(status=503)],
+    automatic.falls_in_time: automatic.SPOILERS,
     ledger_keeps_credit: [lambda r: add_credit(r, "end, restarted", -1), lambda r: add_credit(r, "start", 10**10)],
     credit_is_earned: [
         lambda r: add_credit(r, "after servers fail", 33 * RUNGS["high"]),

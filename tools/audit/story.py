@@ -1,8 +1,10 @@
 """What the black-box run does to the cluster. It only acts and records; gateway_rules.py judges."""
 import contextlib
 import random
+import threading
 from time import sleep
 
+import automatic
 from cluster import Cluster, Stuck
 from viewers import Viewers, write_package
 
@@ -158,6 +160,20 @@ class Story:
         cluster.wait_ready(*cluster.control)
         self.set_cap(HIGH_CAP_MBPS)
 
+    def automatic_stream(self):
+        """Peers are still off. The homes that are not revoked need over the cap on the top rung, and a scheduler dies."""
+        cluster = self.cluster
+        automatic.publish(cluster)
+        self.set_cap(LOW_CAP_MBPS)
+        with self.phase("automatic stream"):
+            crash = threading.Timer(10, cluster.schedulers[0].restart)
+            crash.start()
+            automatic.play(self.viewers, self.homes[:3])
+            crash.join()
+        cluster.wait_ready(*cluster.schedulers)
+        self.set_cap(HIGH_CAP_MBPS)
+        cluster.command("unpublish", "--title", automatic.TITLE)
+
     def stale_restart(self):
         """The origin returns with an old disk, and the only server that it can reach has missed a lowering of the cap."""
         cluster = self.cluster
@@ -210,4 +226,4 @@ class Story:
 def run(out):
     cluster = Cluster(out)
     s = Story(cluster)
-    cluster.perform(s.set_up, s.servers_fail, s.boxes_fail, s.shortage, s.stale_restart, s.editions, s.finish)
+    cluster.perform(s.set_up, s.servers_fail, s.boxes_fail, s.shortage, s.automatic_stream, s.stale_restart, s.editions, s.finish)
