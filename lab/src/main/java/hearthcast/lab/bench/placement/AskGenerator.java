@@ -92,6 +92,9 @@ final class AskGenerator implements Meter {
     /** Adds what counts from the start of the whole run. */
     void conclude(PlacementTally into) {
         into.add(Count.BOXES_EVER, sum(driver -> driver.boxes.built()));
+        if (UdpDrops.at(addresses) == 0) {
+            drivers.forEach(driver -> into.add(Count.WRONG_SEGMENT, driver.wire.counts.get(Count.UNORDERED)));
+        }
         for (Count count : Count.values()) {
             for (PlacementDriver driver : drivers) {
                 into.add(count, count.isWrong() ? driver.wire.counts.get(count) : 0);

@@ -27,7 +27,9 @@ import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -38,10 +40,12 @@ import org.agrona.DirectBuffer;
  * does. In place of a cache and uploads it has a {@link Truth}, and checks each grant that it is shown.
  */
 final class Boxes {
-    /** A grant can overtake the order that it follows from, which is given this long to come. */
+    /** A grant can overtake the order that it follows from, and counts as unordered from this long after until that comes. */
     private static final int ORDER_US = 1_000_000;
 
     private record Early(Box box, long reel, long untilUs) {}
+
+    private record Awaited(long box, long reel) {}
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int TIMER_STEP_US = 1_024;
@@ -58,6 +62,7 @@ final class Boxes {
     private final UptimeHistory[] histories = new UptimeHistory[HISTORIES];
     private final Counters<HomeCounter> unread = new Counters<>(HomeCounter.class);
     private final ArrayDeque<Early> early = new ArrayDeque<>();
+    private final Map<Awaited, Integer> unordered = new HashMap<>();
     private final Wheel wakes;
     private final long[] due = new long[PlacementDriver.BATCH];
     private final StockEncoder stock = new StockEncoder();
@@ -172,7 +177,10 @@ final class Boxes {
         }
         while (!early.isEmpty() && early.getFirst().untilUs < nowUs) {
             Early grant = early.removeFirst();
-            wire.counts.add(Count.WRONG_SEGMENT, grant.box.truth.carries(grant.reel) ? 0 : 1);
+            if (!grant.box.truth.carries(grant.reel)) {
+                unordered.merge(new Awaited(grant.box.id, grant.reel), 1, Integer::sum);
+                wire.counts.increment(Count.UNORDERED);
+            }
         }
         int woken = wakes.drain(nowUs, due);
         for (int at = 0; at < woken; at++) {
@@ -205,6 +213,7 @@ final class Boxes {
         long reel = fleet.library().reel(order.segment());
         long first = SegmentKey.withSequence(order.segment(), SegmentKey.sequence(reel));
         wire.counts.increment(Count.ORDERS);
+        wire.counts.add(Count.UNORDERED, -Objects.requireNonNullElse(unordered.remove(new Awaited(id, reel)), 0));
         boxes.get(fleet.ownOf(id)).truth.carry(reel, first, order.stripe(), order.root() != 0);
     }
 

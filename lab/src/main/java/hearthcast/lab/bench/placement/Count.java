@@ -30,6 +30,9 @@ enum Count {
     GRANTS,
     GRANTS_CHECKED,
 
+    /** Grants whose box still lacks the order to carry them. They are wrong, unless the order may have been dropped. */
+    UNORDERED,
+
     /** Datagrams that the kernel dropped because a socket's buffer was full. */
     GENERATOR_DROPS,
     SCHEDULER_DROPS,

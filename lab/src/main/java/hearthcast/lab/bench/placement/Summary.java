@@ -69,6 +69,7 @@ final class Summary {
         result.put("short_answers", tally.get(Count.SHORT_ANSWERS));
         result.put("boxes_unready", tally.get(Count.BOXES_UNREADY));
         result.put("scheduler_drops", tally.get(Count.SCHEDULER_DROPS));
+        result.put("unordered", Math.max(0, tally.get(Count.UNORDERED)));
         result.put("generator_drops", tally.get(Count.GENERATOR_DROPS));
         result.put("generator_p999_ms", tally.percentileMs(Time.GENERATOR_DELAY, 99.9));
         result.put("generator_max_ms", tally.percentileMs(Time.GENERATOR_DELAY, 100));
