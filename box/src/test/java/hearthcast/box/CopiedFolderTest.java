@@ -110,12 +110,9 @@ class CopiedFolderTest implements Wiring {
         copyFolder();
         earn(original, term, 1);
 
-        long copysTerm = lend(copy);
-        if (copysTerm != 0) {
-            settle(copy);
-        }
+        assertThat(lend(copy)).as("the copy's term").isZero();
         settle(original);
-        assertThat(ledger.balance(id).receipts()).as("credited").isEqualTo(copysTerm == 0 ? 2 : 3);
+        assertThat(ledger.balance(id).receipts()).as("credited").isEqualTo(2);
 
         String join = "--join=" + cluster.dir().joinFile();
         assertThat(new CommandLine(new BoxCommand()).execute(join, "--data=" + copy, "--moved"))

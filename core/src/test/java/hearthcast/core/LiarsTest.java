@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard among enrolled homes that send well-formed lies. */
 class LiarsTest {
@@ -166,6 +167,13 @@ class LiarsTest {
         liar.grants.forEach(granted -> liar.greet(granted, _ -> {}));
         stage.runMs(10);
         assertThat(slotsUnderAllGrants()).isBetween(20L, 30L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "any of a home's 30 open grants can hold a slot", withExceptions = AssertionError.class)
+    void aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve() {
+        lend(200);
+        assertThat(hoard(60, Claim.PLAY)).hasSizeLessThanOrEqualTo(12);
     }
 
     @ParameterizedTest

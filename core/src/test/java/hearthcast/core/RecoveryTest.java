@@ -60,6 +60,12 @@ class RecoveryTest {
     }
 
     @Test
+    void norDoTwoInARow() {
+        playThroughSlowBoxes(2);
+        assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);
+    }
+
+    @Test
     void boxesThatTogetherAreTooSlowForAStartDo() {
         playThroughSlowBoxes(0);
         stage.transport.script = each -> each.flow(Stage.SEGMENT_BYTES / 20);
@@ -69,6 +75,21 @@ class RecoveryTest {
 
     @Test
     void aPlayerThatCannotReadAheadClimbsBackThroughLongSegmentsInFortySeconds() {
+        playLongSegmentsWhileTransfersBreak(2_800_000);
+        assertThat(advised).isNotEqualTo(TOP);
+        play(4, 6_000);
+        assertThat(advised).isEqualTo(TOP);
+    }
+
+    @Test
+    void aSecondOfBrokenTransfersCostsItNoSegmentAndNoRung() {
+        playLongSegmentsWhileTransfersBreak(1_000_000);
+        assertThat(advised).isEqualTo(TOP);
+        play(4, 6_000);
+        assertThat(advised).isEqualTo(TOP);
+    }
+
+    private void playLongSegmentsWhileTransfersBreak(int forUs) {
         int[] kbps = {4_000, 2_000, 1_000, 400};
         stage.catalog = Stage.catalog(IntStream.range(0, kbps.length)
                 .mapToObj(track ->
@@ -79,11 +100,8 @@ class RecoveryTest {
         assertThat(advised).isEqualTo(TOP);
 
         stage.transport.script = each -> each.finish(Transfer.End.BROKEN);
-        stage.after(2_800_000, () -> stage.transport.script = Scripted::flow);
+        stage.after(forUs, () -> stage.transport.script = Scripted::flow);
         play(2, 6_000);
-        assertThat(advised).isNotEqualTo(TOP);
-        play(4, 6_000);
-        assertThat(advised).isEqualTo(TOP);
     }
 
     @Test
@@ -132,8 +150,11 @@ class RecoveryTest {
             Ending ending = new Ending();
             viewer.request(segment, 4_000_000, sequence == 0, false, ending);
             advised = viewer.outlook(SEGMENT + sequence + 1);
-            stage.runMs(segmentMs);
-            assertThat(ending.played).as("segment %d", sequence).isEqualTo(segment);
+            stage.runMs(4_000);
+            assertThat(ending.played)
+                    .as("segment %d, at its deadline", sequence)
+                    .isEqualTo(segment);
+            stage.runMs(segmentMs - 4_000);
         }
     }
 }

@@ -108,13 +108,23 @@ class SearchTest {
     @Test
     @ExpectedToFail(value = "some worlds get far less than they could supply", withExceptions = AssertionError.class)
     void twoOrdinaryWorldsMeetTheMarks() {
-        WorldSurvey survey = new WorldSurvey(LongStream.of(9, 3)
-                .parallel()
-                .mapToObj(seed -> Scenario.parse(WorldGenerator.draw(seed, 300), "world"))
-                .map(world -> WorldOutcome.of(world, ProductPolicy.DEFAULT, false))
-                .toList());
+        WorldSurvey survey = new WorldSurvey(twoOrdinaryWorlds());
 
         assertThat(survey.marks()).as(survey.summary()).allMatch(WorldSurvey.Mark::isMet);
+    }
+
+    /** In 100,000, the first refuses 2,122 and downgrades 41,041, and the second 110 and 4,323. Other draws move those. */
+    @Test
+    void thoseTwoKeepThePromisesAndGetNoWorse() {
+        List<WorldOutcome> outcomes = twoOrdinaryWorlds();
+
+        assertThat(outcomes)
+                .allMatch(outcome -> outcome.lowestFits() && outcome.problem().isEmpty());
+        assertThat(outcomes.getFirst().refused()).isLessThan(3_200);
+        assertThat(outcomes.getFirst().downgraded()).isLessThan(50_000);
+        assertThat(outcomes.getLast().refused())
+                .isLessThan(outcomes.getLast().bound().refusedPer100k());
+        assertThat(outcomes.getLast().downgraded()).isLessThan(6_500);
     }
 
     @Test
@@ -144,6 +154,14 @@ class SearchTest {
         assertThat(WorldSurvey.merge(List.of(second, first))).isEqualTo(new WorldSurvey(all));
         assertThatThrownBy(() -> WorldSurvey.merge(List.of(first, first))).hasMessageContaining("twice");
         assertThatThrownBy(() -> WorldSurvey.merge(List.of(cut))).isInstanceOf(BadInput.class);
+    }
+
+    private static List<WorldOutcome> twoOrdinaryWorlds() {
+        return LongStream.of(9, 3)
+                .parallel()
+                .mapToObj(seed -> Scenario.parse(WorldGenerator.draw(seed, 300), "world"))
+                .map(world -> WorldOutcome.of(world, ProductPolicy.DEFAULT, false))
+                .toList();
     }
 
     private static Scenario world(long seed) {
