@@ -98,6 +98,7 @@ public final class Drill {
                         cluster.spec(), servers, board, operator, recorder, scenario.durationUs());
                 Watch watch = new Watch(dir, plan, servers, children);
                 prepare(scene, watch);
+                beginPolls(cluster, board);
                 LoadMeter meter = play(scene, watch, children);
                 saveStatuses(cluster, servers);
                 drain(board, watch, rendezvous);
@@ -148,6 +149,18 @@ public final class Drill {
         if (scenario.events().stream()
                 .anyMatch(event -> event instanceof Event.Kill kill && kill.disk() == Event.Disk.UNSYNCED_LOST)) {
             recorder.notApplied("unsynced_lost");
+        }
+    }
+
+    private void beginPolls(ClusterDir cluster, Board board) {
+        if (plan.hostIndex() != 0 || world.programme().changesUs().isEmpty()) {
+            return;
+        }
+        int regions = scenario.regions().size();
+        for (int number = 0; number < regions * PollingHome.IN_EACH_REGION; number++) {
+            PollingHome home =
+                    new PollingHome(cluster.join(), number % regions, dir.work().resolve("homes/" + number));
+            begin(() -> home.follow(world, board));
         }
     }
 

@@ -46,7 +46,7 @@ public final class HostedServer implements Wiring {
     private final Server me;
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
-    private @Nullable Recorder directoryRecorder;
+    private final SideEgress side;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -60,6 +60,7 @@ public final class HostedServer implements Wiring {
         meter = me.role() == Role.SCHEDULER
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
+        side = new SideEgress(rig, recorder("-side"));
     }
 
     /** Serves until the process is ended. */
@@ -75,18 +76,14 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
 
-    /** The directory is not shrunk, and the record multiplies what it is given. */
     @Override
     public void beforeDirectoryEgress(long bytes) {
-        if (directoryRecorder == null) {
-            directoryRecorder = recorder("-directory");
-        }
-        directoryRecorder.egress(rig.nowUs(), Math.ceilDiv(bytes, world.shrink()));
+        side.beforeSending(bytes);
     }
 
     private Recorder recorder(String suffix) {

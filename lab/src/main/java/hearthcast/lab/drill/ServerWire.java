@@ -26,23 +26,35 @@ final class ServerWire implements Sender {
     /** A shorter wait would not survive the timers' rounding. */
     private static final int SHORTEST_WAIT_US = 500;
 
+    /** IPv4 and UDP. */
+    private static final int HEADER_BYTES = 28;
+
     private final Rig rig;
     private final Server me;
     private final Env real;
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
+    private final SideEgress egress;
     private final DatagramPaths paths;
     private final DelayLine line;
     private final int region;
     /** This core's socket, as the last home to write to it named it. */
     private long address;
 
-    ServerWire(Rig rig, Server me, Loop loop, Env real, Overlay overlay, @Nullable SchedulerMeter meter) {
+    ServerWire(
+            Rig rig,
+            Server me,
+            Loop loop,
+            Env real,
+            Overlay overlay,
+            @Nullable SchedulerMeter meter,
+            SideEgress egress) {
         this.rig = rig;
         this.me = me;
         this.real = real;
         this.overlay = overlay;
         this.meter = meter;
+        this.egress = egress;
         ClusterSpec spec = rig.cluster().spec();
         paths = new DatagramPaths(rig.world().scenario().network(), spec);
         line = new DelayLine(loop);
@@ -76,6 +88,7 @@ final class ServerWire implements Sender {
             sendHome(address, to, datagram, length);
             return;
         }
+        countAgainstCap(length);
         long waitUs = waitUs();
         Bulletin bulletin = rig.bulletin();
         boolean cut = bulletin.isCut(me.address(), Side.SERVERS) || bulletin.isCut(to, Side.SERVERS);
@@ -90,10 +103,17 @@ final class ServerWire implements Sender {
     }
 
     private void sendHome(long from, long to, DirectBuffer datagram, int length) {
+        countAgainstCap(length);
         long waitUs = waitUs();
         long socket = overlay.socketOf(to);
         if (waitUs != DatagramBudget.DROPPED && socket != 0) {
             post(socket, Overlay.wrap(datagram, length, from, to), waitUs);
+        }
+    }
+
+    private void countAgainstCap(int length) {
+        if (me.role() == Role.ORIGIN) {
+            egress.beforeSending(length + HEADER_BYTES);
         }
     }
 

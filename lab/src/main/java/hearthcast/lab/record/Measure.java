@@ -32,7 +32,11 @@ public enum Measure {
     /** Searches for a player that a scheduler answered, at the first ask or a later one. */
     ANSWERS,
     /** Tickets that reached an origin, taken or not. An origin has no region, so they are filed under the first. */
-    ORIGIN_BIDS;
+    ORIGIN_BIDS,
+    /** Times that a live player was due to reload its playlist. */
+    RELOADS,
+    /** Those at which it was over three segments old, so that a real player would have run dry. */
+    STALE_RELOADS;
 
     /** What a sound core never does. */
     public static final List<Measure> BREACHES =

@@ -95,6 +95,9 @@ final class Figures {
         long requests = measuresRecorded ? score.scored(Score.REQUESTS) : 0;
         json.put("asks_per_request", ratio((double) measured(Measure.ASKS), requests));
         json.put("dead_grants_per_100k", ratio(measured(Measure.DEAD_GRANTS) * PER_100K, requests));
+        json.put(
+                "stale_reloads_per_100k",
+                ratio(measured(Measure.STALE_RELOADS) * PER_100K, run.leased() ? measured(Measure.RELOADS) : 0));
         json.put("peak_asks_per_request", requests == 0 ? null : ratio(peakAsks(), 1));
         json.put("peak_origin_bids_per_request", requests == 0 ? null : ratio(peakBids(), 1));
         long datagrams = measured(Measure.SCHEDULER_DATAGRAMS);

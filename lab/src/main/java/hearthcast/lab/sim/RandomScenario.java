@@ -87,7 +87,7 @@ final class RandomScenario {
                         40_000_000,
                         List.of(oneOf(25, 50, 100) * MBPS),
                         List.of(0, 0, 6_000_000, 24_000_000, 24_000_000).get(homes.nextInt(5)),
-                        homes.nextBoolean() ? Scenario.Player.HLS : Scenario.Player.LIBRARY),
+                        player(seed)),
                 new Scenario.Network(
                         random.nextInt(60_000),
                         random.nextInt(20_000),
@@ -103,6 +103,14 @@ final class RandomScenario {
                 List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
                 Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
                         .toList());
+    }
+
+    /** Automatic streams have the negative seeds, so that every seed on record still draws the same world. */
+    private Scenario.Player player(long seed) {
+        if (seed < 0) {
+            return Scenario.Player.GATEWAY;
+        }
+        return homes.nextBoolean() ? Scenario.Player.HLS : Scenario.Player.LIBRARY;
     }
 
     /** Two in five homes at least can be reached from behind any router, so that no viewer is left without boxes. */

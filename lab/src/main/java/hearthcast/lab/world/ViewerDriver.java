@@ -149,7 +149,7 @@ public final class ViewerDriver {
     private @Nullable Reloads reloads(Viewer viewer, int title) {
         boolean isLive = title >= world.scenario().catalog().titles();
         return isLive && world.scenario().viewers().player() != Scenario.Player.LIBRARY
-                ? new Reloads(world, title, viewer, stage)
+                ? new Reloads(world, title, viewer, stage, recorder, region)
                 : null;
     }
 

@@ -3,6 +3,7 @@ package hearthcast.lab.drill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.common.io.Json;
+import hearthcast.common.process.FolderLock;
 import hearthcast.lab.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -94,6 +95,18 @@ class DrillTest {
         assertThat(originCount("origin_uploads")).as(this::figures).isLessThan(5 * played);
     }
 
+    @Test
+    void aFolderThatAnotherRunIsUsingIsLeftAlone() throws IOException {
+        Path plan = Files.createDirectories(folder.resolve("out/drill")).resolve("plan.json");
+        Files.writeString(plan, "{}");
+
+        try (FolderLock _ = FolderLock.take(folder.resolve("out"))) {
+            assertThat(drill()).isEqualTo(2);
+        }
+        assertThat(output.toString()).contains("in use");
+        assertThat(plan).hasContent("{}");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -151,7 +164,7 @@ class DrillTest {
         List<String> rows = new ArrayList<>();
         try (Stream<Path> files = Files.list(folder.resolve("out/record"))) {
             for (Path file : files.toList()) {
-                if (file.getFileName().toString().startsWith(kind + "-")) {
+                if (file.getFileName().toString().matches(kind + "-.*")) {
                     rows.addAll(Files.readAllLines(file));
                 }
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.core.Home;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
+import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.sim.net.Incarnation;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -28,6 +29,15 @@ class RandomTrialTest {
     void randomFaultsBreakNoPromiseAndServiceReturns() {
         List<RandomTrial> trials = RandomTrial.runAll(1, 300, ProductPolicy.DEFAULT, QUIET);
 
+        assertThat(complaints(trials)).isEmpty();
+        assertThat(trials).allMatch(trial -> trial.requests() > 0);
+    }
+
+    @Test
+    void norDoTheyOnAutomaticStreams() {
+        List<RandomTrial> trials = RandomTrial.runAll(-30, 30, ProductPolicy.DEFAULT, QUIET);
+
+        assertThat(RandomScenario.draw(-1).viewers().player()).isEqualTo(Scenario.Player.GATEWAY);
         assertThat(complaints(trials)).isEmpty();
         assertThat(trials).allMatch(trial -> trial.requests() > 0);
     }
