@@ -96,6 +96,24 @@ class DrillTest {
     }
 
     @Test
+    @Timeout(600)
+    void livePlaylistsStayFreshAndAFullCapCoversDatagramsAndTheDirectory() throws IOException {
+        scenario = "scenarios/drill/small-match.toml";
+        assertThat(drill("--shrink", "8")).as("%s (in %s)", output, folder).isZero();
+
+        JsonNode report = Json.MAPPER.readTree(folder.resolve("out/report.json"));
+        assertThat(report.get("stale_reloads_per_100k").isNumber()).isTrue();
+        assertThat(report.get("stale_reloads_per_100k").asDouble())
+                .as(this::figures)
+                .isLessThanOrEqualTo(5_000);
+        assertThat(report.get("central_peak_over_cap").asDouble())
+                .as(this::figures)
+                .isBetween(0.8, 1.0);
+        assertThat(rows("egress-host0-origin.*-side")).as("datagrams").isNotEmpty();
+        assertThat(rows("egress-host0-scheduler.*-side")).as("the directory").isNotEmpty();
+    }
+
+    @Test
     void aFolderThatAnotherRunIsUsingIsLeftAlone() throws IOException {
         Path plan = Files.createDirectories(folder.resolve("out/drill")).resolve("plan.json");
         Files.writeString(plan, "{}");
