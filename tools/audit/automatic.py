@@ -9,7 +9,7 @@ from drill_rules import first
 TITLE = "ladder"
 KBPS = {"top": 4000, "bottom": 200}
 SEGMENT_S = 2
-SEGMENTS = 16
+SEGMENTS = 45
 TOP_S = SEGMENT_S + 0.5  # The half second is for this program's own threads.
 LOWER_S = TOP_S + SEGMENT_S
 
@@ -47,7 +47,7 @@ def play(viewers, homes):
 
 
 def falls_in_time(r):
-    """With room for the lowest rung but not the top, each segment is that moment on some rung. The top is waited for only while it plays."""
+    """Through a shortage and after it, each segment is that moment on some rung. The top is waited for only while it plays."""
     rungs, got = {(row["path"], row["sha256"]): row["rung"] for row in r["rung"]}, set()
     for q in r["automatic"]:
         rung, took = rungs.get((q["path"], q.get("sha256"))), q["at"] - q["began"]

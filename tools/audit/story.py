@@ -1,7 +1,7 @@
 """What the black-box run does to the cluster. It only acts and records; gateway_rules.py judges."""
 import contextlib
 import random
-import threading
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
 import automatic
@@ -161,17 +161,22 @@ class Story:
         self.set_cap(HIGH_CAP_MBPS)
 
     def automatic_stream(self):
-        """Peers are still off. The homes that are not revoked need over the cap on the top rung, and a scheduler dies."""
+        """Peers are still off. The homes that are not revoked need over the cap on the top rung, until a scheduler has restarted."""
         cluster = self.cluster
+
+        def faults():
+            sleep(10)
+            cluster.schedulers[0].restart()
+            cluster.wait_ready(cluster.schedulers[0])
+            sleep(10)
+            self.set_cap(HIGH_CAP_MBPS)
+
         automatic.publish(cluster)
         self.set_cap(LOW_CAP_MBPS)
-        with self.phase("automatic stream"):
-            crash = threading.Timer(10, cluster.schedulers[0].restart)
-            crash.start()
+        with self.phase("automatic stream"), ThreadPoolExecutor(1) as aside:
+            healed = aside.submit(faults)
             automatic.play(self.viewers, self.homes[:3])
-            crash.join()
-        cluster.wait_ready(*cluster.schedulers)
-        self.set_cap(HIGH_CAP_MBPS)
+            healed.result()
         cluster.command("unpublish", "--title", automatic.TITLE)
 
     def stale_restart(self):
