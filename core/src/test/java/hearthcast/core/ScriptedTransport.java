@@ -49,8 +49,13 @@ final class ScriptedTransport implements Transport, Assembly {
             return started && provenBytes < 0 && !ended;
         }
 
+        /** Whether its source would go on sending, too. */
+        boolean isHonoured() {
+            return isOpen() && !cutOff;
+        }
+
         void complete() {
-            if (isOpen() && !cutOff) {
+            if (isHonoured()) {
                 chunks = end - first;
                 finish(End.COMPLETE);
             }
@@ -64,7 +69,7 @@ final class ScriptedTransport implements Transport, Assembly {
         void flow(long bytesPerS) {
             int bytes = (int) Math.min(segmentBytes() / Chunks.COUNT, bytesPerS / 40);
             stage.after(1_000_000L * bytes / bytesPerS, () -> {
-                if (isOpen() && !cutOff && stage.isServing(ticket)) {
+                if (isHonoured() && stage.isServing(ticket)) {
                     receive(bytes);
                     flow(bytesPerS);
                 }
@@ -129,7 +134,7 @@ final class ScriptedTransport implements Transport, Assembly {
                 return;
             }
             arrived = true;
-            upload = stage.open(ticket, first, first + ticket.chunks(), () -> {
+            upload = stage.open(address, ticket, first, first + ticket.chunks(), () -> {
                 cutOff = true;
                 stage.path.accept(() -> finish(End.BROKEN));
             });

@@ -56,6 +56,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -142,6 +143,7 @@ final class Stage implements Directory {
 
     private final Map<Long, Host> hosts = new HashMap<>();
     private final Map<Long, Source> sources = new HashMap<>();
+    private final Map<Long, Source> otherOrigins = new HashMap<>();
     private final SlotCheck slots = new SlotCheck();
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
@@ -219,10 +221,25 @@ final class Stage implements Directory {
     /** Of those listed, only {@link #ORIGIN} runs. */
     Origin origin(long capBytesPerS, List<Long> listed) {
         topology = new Topology(topology.regions(), listed, topology.ledgerGroups(), true);
-        Origin origin =
-                start(ORIGIN, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
+        Origin origin = startOrigin(ORIGIN, capBytesPerS);
         sources.put(HomeId.ORIGIN, origin);
         return origin;
+    }
+
+    /** Starts so many origins, each with this share of the cap, and returns their addresses. */
+    List<Long> origins(int count, long shareBytesPerS) {
+        List<Long> listed =
+                LongStream.range(0, count).mapToObj(nth -> ORIGIN + 10 * nth).toList();
+        origin(shareBytesPerS, listed);
+        for (long address : listed.subList(1, count)) {
+            otherOrigins.put(address, startOrigin(address, shareBytesPerS));
+            transport.mirrors.add(address);
+        }
+        return listed;
+    }
+
+    private Origin startOrigin(long address, long capBytesPerS) {
+        return start(address, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
     }
 
     /** Starts a ledger of one replica, which commits at once. */
@@ -276,7 +293,12 @@ final class Stage implements Directory {
 
     /** Shows a ticket to the latest start of its source. An upload counts until it is ended or its connection is dropped. */
     Source.Upload open(Ticket ticket, int first, int end, Runnable cutOff) {
-        Source source = sources.get(ticket.box());
+        return open(addressOf(ticket.box()), ticket, first, end, cutOff);
+    }
+
+    /** @param address tells origins apart, which a ticket does not */
+    Source.Upload open(long address, Ticket ticket, int first, int end, Runnable cutOff) {
+        Source source = otherOrigins.getOrDefault(address, sources.get(ticket.box()));
         Source.Upload upload = source.open(ticket, first, end, () -> {
             slots.onStopped(source, ticket);
             cutOff.run();

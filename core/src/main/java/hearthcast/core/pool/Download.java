@@ -55,6 +55,9 @@ public abstract class Download {
     /** In a jam each source is dear, so one is given all of a lowest rung that it can send in this share of the time left. */
     private static final double JAM_SPAN_SHARE = 0.5;
 
+    /** An origin that needs more than this share of the time left is too slow by itself. */
+    private static final double ORIGIN_SPAN_SHARE = 0.9;
+
     public final Pool pool;
     public final int rung;
     public final int sequence;
@@ -315,8 +318,7 @@ public abstract class Download {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
-            // A second place in the origin's queue is no better than the first.
-            int unasked = free & ~chunksAtOrigin();
+            int unasked = free & ~leftToOrigins(free, box != null, nowUs);
             if (unasked != 0
                     && mayTryOrigin(nowUs)
                     && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
@@ -518,8 +520,34 @@ public abstract class Download {
             }
             if (!busy) {
                 onOriginFailed(used, nowUs);
+            } else {
+                onOriginFull(used);
             }
         }
+    }
+
+    /** It bids no more often for having a choice. A copy has time to wait, and a throng fills all origins alike. */
+    private void onOriginFull(Origins.Access used) {
+        if (!home.forCopy && !pool.isThronged() && home.origins.onFull(used) && !home.asker.isCongested()) {
+            pool.askAfresh();
+        }
+    }
+
+    /** Those for which no origin need be asked. A second place in one's queue is no better than the first, but another may have room. */
+    private int leftToOrigins(int free, boolean hasBox, long nowUs) {
+        for (Range range : ranges) {
+            if (range.access != null
+                    && !hasBox
+                    && range.isTimed()
+                    && (range.chunks() & free) != 0
+                    && 1e6 * range.secondsTo(range.end(), chunkBytes) > ORIGIN_SPAN_SHARE * leftUs(nowUs)) {
+                onOriginFull(range.access);
+                if (ranges.stream().noneMatch(each -> each.access != null && home.origins.isAt(each.access))) {
+                    return chunksAtOrigin() & ~range.chunks();
+                }
+            }
+        }
+        return chunksAtOrigin();
     }
 
     /** A viewer keeps trying. Relays are many, so their bids must not add up while an origin is full. */

@@ -1,0 +1,93 @@
+package hearthcast.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Homes play 4 Mbps with no boxes, from origins whose shares of the cap each fit about one of them. */
+class SmallSharesTest {
+    private static final int SEGMENTS = 30;
+    private static final int STEPS_PER_S = 100;
+
+    private final Stage stage = new Stage(Stage.SHARD_A);
+    private final List<Scripted> queued = new ArrayList<>();
+    private final Ending ending = new Ending();
+
+    SmallSharesTest() {
+        stage.catalog = Stage.film(SEGMENTS);
+        stage.transport.script = queued::add;
+        stage.shard(Stage.SHARD_A);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 60, 70, 80})
+    void homesThatMeetAtOneOriginUseTheOthers(int firstHome) {
+        origins(6, 650_000);
+        play(firstHome, 4);
+
+        assertThat(ending.ends).hasSize(4 * SEGMENTS).containsOnly("PLAYED");
+    }
+
+    @Test
+    void severalOriginsSendASegmentThatIsTooMuchForOne() {
+        origins(6, 300_000);
+        play(50, 1);
+
+        assertThat(ending.ends).hasSize(SEGMENTS).containsOnly("PLAYED");
+    }
+
+    @Test
+    void noneIsSentToAnOriginThatShardsCannotHear() {
+        List<Long> lost = origins(6, 650_000).subList(4, 6);
+        lost.forEach(stage::stop);
+        stage.transport.silentOrigins.addAll(lost);
+        stage.runMs(2_000);
+        play(50, 3);
+
+        assertThat(ending.ends).hasSize(3 * SEGMENTS).containsOnly("PLAYED");
+        assertThat(stage.transport.transfers).noneMatch(bid -> lost.contains(bid.address));
+    }
+
+    @Test
+    void whenAllAreFullBidsDoNotGrowWithTheirNumber() {
+        origins(12, 650_000);
+        play(50, 48);
+
+        assertThat(stage.transport.transfers).hasSizeLessThan(20 * ending.ends.size());
+    }
+
+    private List<Long> origins(int count, int shareBytesPerS) {
+        List<Long> addresses = stage.origins(count, shareBytesPerS);
+        addresses.forEach(address -> sendInTurn(address, shareBytesPerS * 39 / 40));
+        stage.runMs(2_000);
+        return addresses;
+    }
+
+    private void sendInTurn(long address, int bytesPerS) {
+        queued.removeIf(transfer -> !transfer.isHonoured());
+        queued.stream()
+                .filter(transfer -> transfer.address == address)
+                .findFirst()
+                .ifPresent(transfer -> transfer.receive(bytesPerS / STEPS_PER_S));
+        stage.after(1_000_000 / STEPS_PER_S, () -> sendInTurn(address, bytesPerS));
+    }
+
+    private void play(int firstHome, int count) {
+        List<Home> homes = IntStream.range(firstHome, firstHome + count)
+                .mapToObj(stage::viewer)
+                .toList();
+        for (int sequence = 0; sequence < SEGMENTS; sequence++) {
+            for (Home home : homes) {
+                home.request(Stage.SEGMENT + sequence, 4_000_000, false, true, ending);
+                stage.runMs(4_000 / count);
+            }
+        }
+        stage.runMs(4_000);
+    }
+}
