@@ -25,7 +25,7 @@ final class DiskWatch {
     }
 
     /** Reads a small file, or lists a folder. */
-    interface Reading<T> {
+    interface Reading<T extends @Nullable Object> {
         T run() throws IOException;
     }
 
@@ -49,14 +49,9 @@ final class DiskWatch {
         }
     }
 
-    /** The same for a listing of a title's folders. */
-    <T> T list(Reading<T> listing) throws IOException {
-        readingSinceNs.put(Thread.currentThread(), clockNs.getAsLong());
-        try {
-            return listing.run();
-        } finally {
-            readingSinceNs.remove(Thread.currentThread());
-        }
+    /** The same for a listing of a folder, or the head of a file. */
+    <T extends @Nullable Object> T list(Reading<T> listing) throws IOException {
+        return watched(readingSinceNs, listing);
     }
 
     void write(Writing writing) throws IOException {
@@ -76,12 +71,16 @@ final class DiskWatch {
 
     /** A read that writes wait for counts as a write for as long as it lasts. */
     <T> T readForWrite(Reading<T> reading) throws IOException {
-        boolean isOwn = writingSinceNs.putIfAbsent(Thread.currentThread(), clockNs.getAsLong()) == null;
+        return watched(writingSinceNs, reading);
+    }
+
+    private <T extends @Nullable Object> T watched(Map<Thread, Long> sinceNs, Reading<T> reading) throws IOException {
+        boolean isOwn = sinceNs.putIfAbsent(Thread.currentThread(), clockNs.getAsLong()) == null;
         try {
             return reading.run();
         } finally {
             if (isOwn) {
-                writingSinceNs.remove(Thread.currentThread());
+                sinceNs.remove(Thread.currentThread());
             }
         }
     }

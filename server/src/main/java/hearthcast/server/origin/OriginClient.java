@@ -727,11 +727,14 @@ public final class OriginClient implements AutoCloseable {
 
     /** Whether its disk takes longer than this for a write, while an origin is much quicker that had not just failed when the call began. */
     private boolean lags(Server origin, Duration most, long startNs) {
+        return watch.all().stream()
+                .anyMatch(other -> lagsBehind(origin, most, other) && !hadJustFailed(other, startNs));
+    }
+
+    private boolean lagsBehind(Server origin, Duration most, Server other) {
         long writeMs = watch.writeMs(origin);
-        return writeMs > most.toMillis()
-                && watch.standings().entrySet().stream()
-                        .anyMatch(other -> !hadJustFailed(other.getKey(), startNs)
-                                && other.getValue().writeMs() * OriginWatch.QUICKER < writeMs);
+        OriginWatch.Standing quicker = watch.standing(other);
+        return writeMs > most.toMillis() && quicker != null && quicker.writeMs() * OriginWatch.QUICKER < writeMs;
     }
 
     private boolean hadJustFailed(Server origin, long startNs) {
@@ -760,7 +763,7 @@ public final class OriginClient implements AutoCloseable {
                             .thenComparing(origin -> !serving.contains(origin)))
                     .toList()) {
                 try {
-                    return call.on(origin);
+                    return onOrQuicker(origin, usable, call);
                 } catch (InterruptedIOException e) {
                     throw e;
                 } catch (IOException | Unauthorized e) {
@@ -774,13 +777,45 @@ public final class OriginClient implements AutoCloseable {
         });
     }
 
+    /**
+     * A call is not taken from a slow disk for an origin that has just failed, since that may fail again. So it goes on, and is
+     * meanwhile offered to each quicker one again and again.
+     */
+    private <T> T onOrQuicker(Server origin, List<Server> others, Call<T> call) throws IOException {
+        FutureTask<T> first = new FutureTask<>(() -> call.on(origin));
+        Thread.startVirtualThread(first);
+        try {
+            while (!OriginWatch.endsWithin(first, HUNG_WRITE)) {
+                for (Server other : others) {
+                    if (failedNs.containsKey(other) && lagsBehind(origin, HUNG_WRITE, other) && !first.isDone()) {
+                        try {
+                            T result = call.on(other);
+                            failedNs.remove(other);
+                            failedNs.put(origin, System.nanoTime());
+                            return result;
+                        } catch (InterruptedIOException e) {
+                            throw e;
+                        } catch (IOException | Unauthorized _) {
+                            failedNs.put(other, System.nanoTime());
+                        }
+                    }
+                }
+            }
+            return OriginWatch.await(first, () -> false);
+        } finally {
+            first.cancel(true);
+        }
+    }
+
     private List<byte[]> onEach(String method, String path, byte[] body) throws IOException {
         return onEach(origin -> call(origin, method, path, body));
     }
 
+    /** An origin whose disk is stuck is asked, since only one file may hang, but is not waited for long. */
     private <T> List<T> onEach(Call<T> call) throws IOException {
         watch.need(watch.all());
-        return onEach(watch.all(), call, _ -> true, _ -> false);
+        long untilNs = System.nanoTime() + RETRY_AFTER.toNanos();
+        return onEach(watch.all(), call, _ -> true, origin -> watch.isStuck(origin) && System.nanoTime() - untilNs > 0);
     }
 
     /** If they are all down, the other origins answer with what they have, which is most often nothing. */

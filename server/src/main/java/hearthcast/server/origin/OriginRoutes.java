@@ -265,7 +265,8 @@ final class OriginRoutes {
     }
 
     private AdminReply linkCopies(AdminRequest request) throws IOException {
-        return AdminReply.json(store.links(Arguments.title(request), List.of(request.json(Long[].class))));
+        return AdminReply.json(disk.list(
+                () -> store.links(Arguments.title(request), List.of(request.json(Long[].class)))));
     }
 
     /** An upload to a live edition that it does not keep goes to an origin that does. */

@@ -358,7 +358,7 @@ final class OriginStore implements AutoCloseable {
     /** The keys of the title's files, sound or not. */
     NavigableSet<Long> files(int title) throws IOException {
         NavigableSet<Long> keys = new TreeSet<>();
-        for (int track : files.tracks(title)) {
+        for (int track : disk.list(() -> files.tracks(title))) {
             forEachFile(title, track, keys::add);
         }
         return keys;
@@ -405,8 +405,8 @@ final class OriginStore implements AutoCloseable {
     List<byte[]> manifests(int title, List<Long> keys, boolean withUnsound) throws IOException {
         NavigableMap<Long, byte[]> found = new TreeMap<>();
         synchronized (titleLock(title)) {
-            if (withUnsound || links.permit(title) != null) {
-                links.read(keys).forEach((key, link) -> found.put(key, link.manifest()));
+            if (withUnsound || disk.list(() -> links.permit(title) != null)) {
+                disk.list(() -> links.read(keys)).forEach((key, link) -> found.put(key, link.manifest()));
             }
         }
         for (long key : keys) {
@@ -580,7 +580,7 @@ final class OriginStore implements AutoCloseable {
     /** A file that cannot be read is damaged, and says nothing of the others. */
     private byte @Nullable [] manifest(long key) {
         try {
-            return files.manifest(key);
+            return disk.<byte @Nullable []>list(() -> files.manifest(key));
         } catch (IOException _) {
             Segment again = read(key);
             return again == null ? null : again.manifest();
@@ -596,7 +596,8 @@ final class OriginStore implements AutoCloseable {
     }
 
     private void forEachFile(int title, int track, LongConsumer action) throws IOException {
-        files.sequences(title, track).forEach(sequence -> action.accept(SegmentKey.of(title, track, sequence)));
+        disk.list(() -> files.sequences(title, track))
+                .forEach(sequence -> action.accept(SegmentKey.of(title, track, sequence)));
     }
 
     private Object lock(long key) {
@@ -608,7 +609,7 @@ final class OriginStore implements AutoCloseable {
     }
 
     private Links.Permit permit(int title) throws IOException {
-        return Objects.requireNonNullElse(links.permit(title), Links.Permit.NONE);
+        return disk.list(() -> Objects.requireNonNullElse(links.permit(title), Links.Permit.NONE));
     }
 
     private static BadInput unsigned(long key) {

@@ -295,6 +295,18 @@ final class OriginWatch implements AutoCloseable {
         }
     }
 
+    static boolean endsWithin(Future<?> task, Duration limit) throws InterruptedIOException {
+        try {
+            task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException | ExecutionException _) {
+            // Its failure is for whoever takes its result.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+        return task.isDone();
+    }
+
     @Override
     public void close() {
         prober.interrupt();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import hearthcast.client.hls.TrackLayout;
+import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.Closeable;
@@ -22,7 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin that answers its probes while its disk hangs. A named pipe hangs whoever opens it. */
 @EnabledOnOs(OS.LINUX)
@@ -127,9 +129,6 @@ class HungOriginTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a call is not taken back to an origin that had just failed",
-            withExceptions = AssertionError.class)
     void anUploadReturnsToAnOriginThatFailedJustBeforeTheOtherHung(@TempDir Path folder) throws Exception {
         try (TwoOrigins cluster = new TwoOrigins(folder);
                 ExecutorService caller = Executors.newSingleThreadExecutor()) {
@@ -205,6 +204,25 @@ class HungOriginTest {
                         publisher.putUnlisted(List.of(cluster.sign(key)));
                         assertThat(publisher.read(key)).isNotNull();
                     }
+                });
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUploadsChecksDoNotWaitForADiskThatHangs(boolean inListing, @TempDir Path folder) throws Exception {
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                OriginClient publisher = OriginClient.open(cluster.dir)) {
+            int id = cluster.control.begin("film", "", false);
+            long held = SegmentKey.of(id, 0, 0);
+            long other = SegmentKey.of(id, 1, 0);
+            putAtBoth(cluster, publisher, held);
+
+            try (var _ = hang(inListing ? cluster.file(0, other).getParent() : cluster.file(0, other))) {
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> {
+                    publisher.hashes(List.of(held, other), Nonce.NONE, _ -> {});
+                    assertThat(publisher.stock(id)).contains(held);
                 });
             }
         }
