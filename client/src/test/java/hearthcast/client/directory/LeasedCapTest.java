@@ -88,6 +88,19 @@ class LeasedCapTest {
     }
 
     @Test
+    void anOriginThatReturnsEmptyDoesNotTakeItsShareBackMeanwhile() {
+        LeaseWorld world = running(3);
+        world.origin(2).crash();
+        world.run(30);
+
+        world.origin(2).lends = false;
+        world.mend();
+
+        assertUsableThroughout(world, ALL);
+        assertThat(world.origin(2).bytesPerS()).isZero();
+    }
+
+    @Test
     void oneOfTwoThatStoodBackGetsItsHalfThoughTheOtherIsCutOffWithIt() {
         LeaseWorld world = running(2);
         world.origin(1).lends = false;

@@ -113,6 +113,7 @@ public final class ShareLease<S> {
     private long dueUs;
     private long controlAnsweredUs = Times.LONG_AGO;
     private long allAgreedUs = Times.LONG_AGO;
+    private boolean lends;
     private long givesUpUs = Times.NEVER;
 
     /** The table must be one that control or most witnesses have vouched for since the start. */
@@ -141,8 +142,9 @@ public final class ShareLease<S> {
         table = next;
     }
 
-    /** Says whether the origin takes requests. */
+    /** Says whether the origin takes requests. It asks for no lost share back until it does. */
     public void lend(boolean on, long nowUs) {
+        lends = on;
         givesUpUs = on ? Times.NEVER : Math.min(givesUpUs, nowUs + STANDS_BACK_US);
     }
 
@@ -271,7 +273,7 @@ public final class ShareLease<S> {
         if (standsBack(nowUs)) {
             return Footing.STANDING_BACK;
         }
-        return table.tenure(me).presence() == Tenure.Presence.ABSENT ? Footing.RETURNING : Footing.IN_TOUCH;
+        return lends && table.tenure(me).presence() == Tenure.Presence.ABSENT ? Footing.RETURNING : Footing.IN_TOUCH;
     }
 
     private long granted() {
