@@ -321,6 +321,7 @@
     <field name="shard" id="2" type="int64" description="Its address in the directory, which is where the answer goes."/>
     <field name="origin" id="3" type="uint8" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
     <field name="unheralded" id="4" type="uint8" description="1 if no Herald has reached it lately. Shards of 0.4.0 leave it out, and understand none."/>
+    <field name="placementBytesPerS" id="5" type="int32" description="This origin's part of what the shard has lately sent homes. Shards of 0.5.0 leave it out."/>
   </sbe:message>
   <sbe:message name="Capacity" id="24" description="What an origin can send.">
     <field name="stampUs" id="1" type="int64"/>

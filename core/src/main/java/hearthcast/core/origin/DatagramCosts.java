@@ -1,5 +1,7 @@
 package hearthcast.core.origin;
 
+import static hearthcast.protocol.wire.ServerLink.HEADER_BYTES;
+
 import hearthcast.protocol.TokenBucket;
 import java.util.function.LongConsumer;
 
@@ -13,9 +15,6 @@ public final class DatagramCosts {
 
     /** Both bursts together are what the {@link EgressLimiter} leaves unused. */
     private static final double BURST_SHARE = 0.0025;
-
-    /** IPv6 and UDP. */
-    private static final int HEADER_BYTES = 48;
 
     /** Homes must learn their addresses under any cap, even 0, to serve each other. This is a few greetings a second. */
     private static final int LEAST_BYTES_PER_S = 500;

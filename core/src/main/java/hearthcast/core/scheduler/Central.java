@@ -21,6 +21,9 @@ final class Central {
     /** A poll that takes this much longer than the quickest has waited in the shard's own queue. */
     private static final long QUEUED_US = 70_000;
 
+    /** The rate that it reports of its own datagrams rises at once, and falls over about this long. */
+    private static final double SENDING_FADES_US = 5_000_000;
+
     /** What one origin said last. */
     static final class Origin {
         final long address;
@@ -64,6 +67,8 @@ final class Central {
 
     private long down;
     private int asks;
+    private long reportedBytes;
+    private double sendingBytesPerS;
 
     Central(ServerLink link) {
         this.link = link;
@@ -172,6 +177,13 @@ final class Central {
                     origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
         }
         asks = 0;
+        double sinceUs = (double) (nowUs - polledUs);
+        sendingBytesPerS = Math.max(
+                1e6 * (double) (link.bytesToHomes() - reportedBytes) / sinceUs,
+                sendingBytesPerS * StrictMath.exp(-sinceUs / SENDING_FADES_US));
+        reportedBytes = link.bytesToHomes();
+        double ableBytesPerS = (double) Math.max(
+                1, origins.stream().mapToLong(origin -> origin.bytesPerS).sum());
         polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()
@@ -200,7 +212,8 @@ final class Central {
                             .stampUs(nowUs)
                             .shard(own)
                             .origin((short) place)
-                            .unheralded((short) (isUnheralded ? 1 : 0)));
+                            .unheralded((short) (isUnheralded ? 1 : 0))
+                            .placementBytesPerS((int) (sendingBytesPerS * (double) origin.bytesPerS / ableBytesPerS)));
         }
         down = agreedDown(nowUs);
         unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);

@@ -12,6 +12,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** A server's end of the datagram protocol: it can open what any home sealed, and seal for any home. */
 public final class ServerLink {
+    /** IPv6 and UDP. */
+    public static final int HEADER_BYTES = 48;
+
     private final Env env;
     private final Supplier<Keyring> keys;
     private final Inbound inbound = new Inbound();
@@ -20,6 +23,7 @@ public final class ServerLink {
     private final Mac mac = new Mac();
     private final WelcomeEncoder welcome = new WelcomeEncoder();
     private long sender;
+    private long bytesToHomes;
 
     public ServerLink(Env env, Supplier<Keyring> keys) {
         this.env = env;
@@ -51,11 +55,13 @@ public final class ServerLink {
 
     /** Answers the datagram opened last. */
     public void reply(MessageEncoderFlyweight message) {
+        count(inbound.home(), message);
         outbound.send(env, sender, message, inbound.home(), inbound.epoch(), senderMac);
     }
 
     /** The same, from another port. */
     private void replyAside(MessageEncoderFlyweight message) {
+        count(inbound.home(), message);
         env.sendAside(
                 sender, outbound.datagram(), outbound.seal(message, inbound.home(), inbound.epoch(), senderMac, 0));
     }
@@ -67,6 +73,7 @@ public final class ServerLink {
 
     /** For a caller whose {@code homeMac} is using the home's key already. */
     public void send(long address, long home, int epoch, Mac homeMac, MessageEncoderFlyweight message) {
+        count(home, message);
         outbound.send(env, address, message, home, epoch, homeMac);
     }
 
@@ -83,11 +90,20 @@ public final class ServerLink {
     /** Sends nothing if the epoch has been retired. */
     public void send(long address, long home, int epoch, MessageEncoderFlyweight message) {
         if (mac.useHomeKey(keys.get(), epoch, home)) {
-            outbound.send(env, address, message, home, epoch, mac);
+            send(address, home, epoch, mac, message);
         }
     }
 
     public void sendToServer(long address, MessageEncoderFlyweight message) {
         send(address, HomeId.SERVER, keys.get().currentEpoch(), message);
+    }
+
+    /** All that it has sent them, with headers. */
+    public long bytesToHomes() {
+        return bytesToHomes;
+    }
+
+    private void count(long home, MessageEncoderFlyweight message) {
+        bytesToHomes += home == HomeId.SERVER ? 0 : HEADER_BYTES + Outbound.OVERHEAD_BYTES + message.encodedLength();
     }
 }

@@ -295,7 +295,7 @@ public final class OriginProcess implements AutoCloseable {
     /** Waits for the new cap to take effect, since control may raise another origin's share once this returns. */
     private void followCap() {
         // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
-        origin.with(_ -> pacer.setCap(share()));
+        origin.with(core -> pacer.setCap(core.lessPlacement(share(), shrink)));
     }
 
     /**

@@ -78,6 +78,7 @@ final class StandInShard implements AutoCloseable {
                 link.begin(new PollEncoder())
                         .origin((short) 0)
                         .shard(socket.address())
+                        .placementBytesPerS(0)
                         .stampUs(Loop.nowUs()));
         loop.after(WANT_EVERY_US, this::want);
     }
