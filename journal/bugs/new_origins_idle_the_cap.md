@@ -11,6 +11,8 @@
 With two origins that alone would have been worse than the bug: they need no leases, so if the first died holding all of the cap, the second could never have had any.
 So one of two needs no lease on its half, but holds the rest under one, from control, the other origin or most witnesses. Both now pledge, as three do.
 
+At first an origin that returned empty asked for its share at its start, and gave it up again 7 s later. It now asks only once it takes requests.
+
 **Not chosen.** Having such an origin take what the others turn away, and read it through: that fills the link which it is copying over, and a stuck disk cannot do it.
 
 **Costs.**
