@@ -1,0 +1,24 @@
+# Placement took central over the cap (K85, K133)
+
+**Found by** the manual, which left placement, enrolment and receipts out of the promise.
+
+**How it showed.** Twelve real homes that lent and played asked for far more than the cap. A firewall counted every IP packet from the ports that servers have for homes, for 30 s. One run each, on a busy machine, in Mbps:
+
+| Cap | Origin | Placement | Directory | Receipts | All |
+|---|--:|--:|--:|--:|--:|
+| 2, before | 1.818 | 0.112 | 0.009 | 0.0002 | 1.940 |
+| 0.5, before | 0.396 | 0.132 | 0.004 | 0.0003 | **0.532** |
+| 0.5, after | 0.345 | 0.132 | 0.003 | 0.0002 | 0.481 |
+
+**Fix.** A shard counts its datagrams to homes, and tells each origin its part of that rate in every `Poll`. The rate rises at once and fades over 5 s. The origin lowers its limiter by as much, up to half of its share.
+
+| Not chosen | Why |
+|---|---|
+| A fixed share that holds placement back | Boxes could serve nobody under a small cap, and it would bind in a shortage, when placement matters most |
+| A share that schedulers ask control for | Each change starts the wait for a dead origin's lease again, and the need rises just when servers fail |
+
+**Cost.** Content gets that much less under a full cap. A `Poll` is 4 bytes longer, and each datagram costs an addition, not timed. The simulator does not charge it.
+
+**Left.** A sudden rise is charged up to 0.5 s late, and what passes half of the cap not at all. Receipts and enrolment are still not counted: they took 25 bits a second for each home, and 2 KB once. So a mass enrolment beside a full cap can pass it.
+
+**Test.** `PlacementUnderCapTest`, written with the fix. It does not cover the one line that lowers a real origin's limiter, which the runs above show.
