@@ -11,6 +11,7 @@
 | **List the segments as the source does** | Chosen. The index notes such a playlist, and a gateway holds a request for a file or range that has not been read, and then answers 503. |
 
 **A failed try.** The first form still read only from the newest. A viewer who started over would then be refused until the very last, so the past is now read from both ends.
+It also left entries unread in a recording whose source had gone, and let a restarted encoder fill a promised name: `whatIsStillUnreadAtTheEndBecomesGaps` and `aPromisedNameNeverGivesTheNextRunsBytes`.
 
 **Tests.** `LongPastTest`: `aSegmentThatIsYetToBeReadIsNoGapAndIsNotDenied`, `aRangeOfAFileThatIsPartlyReadIsNotDenied` and `whoeverStartsOverNeedNotWaitForTheRest`.
 `LiveCdnTest.aLongWindowIsJoinedAtItsEdgeWithWhatItsStartSaid` pinned the gaps, and now forbids them.

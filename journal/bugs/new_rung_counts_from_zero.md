@@ -8,4 +8,7 @@
 
 **Fix.** It waits until one of the adopted playlists has had a segment, for three segments' time at most.
 
-**Test.** `HandoverTest.aRungThatIsAddedAcrossARestartCountsAsTheOthersDo`.
+**Elsewhere,** from that tester's leads. A rung that was out of the ladder at the restart took up its old count when it returned; it now joins as a new one.
+And ffmpeg may write two discontinuity tags on one segment, which players counted as two and a successor as one; the second is now left out.
+
+**Tests.** `HandoverTest.aRungThatIsAddedAcrossARestartCountsAsTheOthersDo` and `aRungThatReturnsLongAfterARestartCountsAsTheOthersDo`; `LiveChangesTest.twoDiscontinuityTagsOnOneSegmentCountOnceFromTheStart`.

@@ -414,6 +414,25 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    void aRungThatReturnsLongAfterARestartCountsAsTheOthersDo() throws Exception {
+        onAir(encoder, "top.m3u8", 6);
+        running.clear();
+        encoder.ladder(LOW);
+        publisher(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 18; segment++) {
+            encoder.restart("run" + segment / 6, 0);
+            encode(segment % 6, LOW);
+        }
+
+        encoder.ladder(HIGH, LOW);
+        encode(6, HIGH, LOW);
+        encode(7, HIGH, LOW);
+
+        assertThat(window(current(), LOW).lastEntry().getValue()).isEqualTo(new Seen(3, "run2 300 7"));
+        assertThat(window(current(), HIGH).lastEntry().getValue()).isEqualTo(new Seen(3, "run2 900 7"));
+    }
+
+    @Test
     void numbersThatAnEncoderSkipsWhileItsPublisherRestartsStayItsOwn() throws Exception {
         onAir(encoder, "top.m3u8", 6);
         running.clear();

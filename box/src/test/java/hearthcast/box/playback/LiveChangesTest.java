@@ -135,6 +135,49 @@ class LiveChangesTest extends ChannelStage {
                 .containsExactly(503, 503);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNameThatIsListedBeforeItsFileIsReplacedDoesNotGiveTheLastRunsBytes(boolean publisherRestarts)
+            throws Exception {
+        start(encoder, "900.m3u8", false);
+        for (int segment = 0; segment < 6; segment++) {
+            encode(segment, HIGH);
+        }
+        if (publisherRestarts) {
+            running.clear();
+            start(encoder, "900.m3u8", false);
+        }
+
+        StringBuilder playlist = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        for (int segment = 0; segment < 6; segment++) {
+            String name = "900-" + segment + ".m4s";
+            encoder.write(
+                    "900.m3u8", playlist.append("#EXTINF:2,\n" + name + "\n").toString());
+            pass(STEP_MS);
+            encoder.write(name, "b 900 " + segment);
+            pass(ScriptedEncoder.SEGMENT_MS);
+
+            assertThat(cluster.text(
+                            "tv/" + cluster.text("tv/900.m3u8").lines().toList().getLast()))
+                    .isEqualTo("b 900 " + segment);
+            assertThat(cluster.stored.values())
+                    .filteredOn(bytes -> new String(bytes, UTF_8).startsWith("a 900"))
+                    .hasSize(6);
+        }
+    }
+
+    @Test
+    void twoDiscontinuityTagsOnOneSegmentCountOnceFromTheStart() throws Exception {
+        encoder.write("0.ts", "pictures");
+        encoder.write(
+                "v.m3u8",
+                "#EXTM3U\n#EXT-X-TARGETDURATION:2\n" + "#EXT-X-DISCONTINUITY\n".repeat(2) + "#EXTINF:2,\n0.ts\n");
+        start(encoder, "v.m3u8", false);
+        pass(STEP_MS);
+
+        assertThat(text("v.m3u8")).containsOnlyOnce("#EXT-X-DISCONTINUITY\n");
+    }
+
     @Test
     void thePastOfAnEventInOneGrowingFileIsFilledIn() throws Exception {
         Path file = Files.writeString(encoder.folder.resolve("all.m4s"), "pictures".repeat(200));

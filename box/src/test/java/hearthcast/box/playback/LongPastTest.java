@@ -119,6 +119,19 @@ class LongPastTest extends ChannelStage {
     }
 
     @Test
+    void whatIsStillUnreadAtTheEndBecomesGaps() throws Exception {
+        beginToRead();
+        made = 101;
+        end = "#EXT-X-ENDLIST\n";
+        pass(5 * STEP_MS);
+
+        cdn.script = _ -> Cdn.status(503);
+        pass(30_000);
+
+        assertThat(text("v.m3u8")).contains("#EXT-X-GAP\ns40.ts", "ENDLIST");
+    }
+
+    @Test
     void aPromisedNameNeverGivesTheNextRunsBytes() throws Exception {
         encoder.window = 200;
         for (int n = 170; n < 200; n++) {

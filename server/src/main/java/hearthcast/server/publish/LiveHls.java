@@ -74,6 +74,9 @@ final class LiveHls implements LiveManifest {
         refreshedMs = nowMs;
         followIntoLadder(nowMs);
         followOutOfLadder(nowMs);
+        if (nowMs - openedMs > silenceMs() && hasTaken()) {
+            adopted = Map.of(); // A playlist that returns from now on has to follow the others.
+        }
         List<LivePlaylist> earlier = List.copyOf(media.values());
         boolean relisted = !media.containsKey(top.file().path()) && refreshTop(nowMs);
         // A new playlist may come of a restart, so the others go first and it follows their numbering.
@@ -112,9 +115,7 @@ final class LiveHls implements LiveManifest {
     private List<LivePlaylist> waiting(long nowMs) {
         List<LivePlaylist> fresh =
                 listed.stream().filter(one -> !one.hasSegments()).toList();
-        boolean follows = fresh.size() < listed.size()
-                && tracks().stream().allMatch(track -> track.run().isEmpty())
-                && nowMs - openedMs < silenceMs();
+        boolean follows = fresh.size() < listed.size() && !hasTaken() && nowMs - openedMs < silenceMs();
         return fresh.isEmpty() || isEnded()
                 ? List.of()
                 : fresh.stream()
@@ -140,7 +141,9 @@ final class LiveHls implements LiveManifest {
     @Override
     public boolean continuesAdopted() {
         List<Standing> known = listed.stream()
-                .filter(one -> one.hasSegments() && adopted.containsKey(one.path()))
+                .filter(one -> one.hasSegments()
+                        && adoption != null
+                        && adoption.index().playlists().containsKey(one.path()))
                 .map(LivePlaylist::standing)
                 .filter(Standing::isRead)
                 .toList();
@@ -214,6 +217,10 @@ final class LiveHls implements LiveManifest {
                 .mapToInt(one -> one.standing().segmentMs())
                 .max()
                 .orElse(0);
+    }
+
+    private boolean hasTaken() {
+        return tracks().stream().anyMatch(track -> !track.run().isEmpty());
     }
 
     private long silenceMs() {

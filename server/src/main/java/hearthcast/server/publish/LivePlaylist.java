@@ -120,6 +120,8 @@ final class LivePlaylist {
     /** The last number that was listed, and when that was seen to change. */
     private long newestListed = -1;
 
+    private long newestListedMs;
+    private boolean hasRestarted;
     private long sightedMs = LiveManifest.NEVER;
 
     /** Whether it has stood still since the last segment was taken, as it does while an encoder restarts. */
@@ -182,8 +184,9 @@ final class LivePlaylist {
             if (edgeNote != null) {
                 title.notes.put(EDGE_NOTE + path(), edgeNote);
             }
-            title.notes.compute(TitleIndex.PROMISE_NOTE + path(), (_, _) -> window.showsPromises() ? "" : null);
             title.notes.compute(TitleIndex.ENDING_NOTE + path(), (_, _) -> cameWithEnd && !over ? "" : null);
+            title.notes.compute(
+                    TitleIndex.PROMISE_NOTE + path(), (_, _) -> !over && window.showsPromises() ? "" : null);
             return window.render(over, paceMs);
         }
     }
@@ -292,6 +295,7 @@ final class LivePlaylist {
         behindSinceMs = course == Course.CONTINUES
                 ? Long.MAX_VALUE
                 : isBehind() ? Math.min(behindSinceMs, nowMs) : behindSinceMs;
+        hasRestarted |= course == Course.RESTARTED;
         restartSeenMs = course == Course.RESTARTED ? Math.min(restartSeenMs, nowMs) : restartSeenMs;
         resumeAt = course == Course.RESTARTED && moved && !adopted ? past.findNext(first, listed, NEAR_EDGE) : -1;
         long last = first + listed.size() - 1;
@@ -303,6 +307,7 @@ final class LivePlaylist {
         }
         if (!listed.isEmpty()) {
             sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
+            newestListedMs = last == newestListed ? newestListedMs : nowMs;
             newestListed = last;
         }
     }
@@ -365,7 +370,12 @@ final class LivePlaylist {
                         listed.subList((int) (from - first), listed.size()), mostBacklogMs(restarted, nowMs));
         from += stale;
         restarted |= stale > 0 && next >= 0;
-        List<Ready> ready = track.look(from, listed.subList((int) (from - first), listed.size()), nowMs);
+        List<Ready> ready = track.look(
+                from,
+                listed.subList((int) (from - first), listed.size()),
+                false,
+                (segment, stat) -> mayBeLeftOver(segment, stat, nowMs),
+                nowMs);
         boolean hasContent = ready.stream().anyMatch(one -> one.content() != null);
         if (restarted) {
             history.giveUp();
@@ -424,6 +434,23 @@ final class LivePlaylist {
         shownMs = nowMs;
         takenMs = ready.isEmpty() ? takenMs : nowMs;
         return hasNews;
+    }
+
+    /**
+     * GStreamer lists a name a moment before its new file replaces an earlier run's. So a file that is older than the one before it gets
+     * a short while, after which it is taken for a slate or an ad. Fetched ads are many, so there it takes a restart to doubt one.
+     */
+    private boolean mayBeLeftOver(Segment segment, Stat stat, long nowMs) {
+        if (!segment.equals(listed.getLast())
+                || nowMs - newestListedMs >= segment.durationMs() / 4
+                || (file.isFetched() && !hasRestarted)
+                || stat.modifiedMs() >= file.modifiedMs() - segment.durationMs()) {
+            return false;
+        }
+        Reference before =
+                listed.size() < 2 ? null : listed.get(listed.size() - 2).reference();
+        Stat itsStat = before == null ? null : track.tryStat(before);
+        return itsStat == null ? hasRestarted : stat.modifiedMs() < itsStat.modifiedMs();
     }
 
     private long mostBacklogMs(boolean restarted, long nowMs) {

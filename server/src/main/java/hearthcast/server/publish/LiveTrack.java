@@ -214,14 +214,6 @@ final class LiveTrack {
      * Reads as many as are ready of the listed segments that have not been taken.
      *
      * @param first the number of the first of them
-     */
-    List<Ready> look(long first, List<Segment> listed, long nowMs) {
-        return look(first, listed, false, (_, _) -> false, nowMs);
-    }
-
-    /**
-     * The same for an MPD's.
-     *
      * @param isClocked whether only the clock lists them
      * @param isLeftOver whether a segment's file is that of an earlier run
      */

@@ -193,12 +193,12 @@ final class LiveWindow {
     }
 
     /** A promised segment has come. Players get it with the next {@link #update}. */
-    void fill(long sequence, Placed placed) {
+    synchronized void fill(long sequence, Placed placed) {
         filled.put(sequence, placed);
     }
 
     /** Others that have not come are gaps from the next {@link #update} on. */
-    void promise(Promises now) {
+    synchronized void promise(Promises now) {
         promises = now;
     }
 
@@ -228,6 +228,15 @@ final class LiveWindow {
             }
         }
         return owed.reversed();
+    }
+
+    private void settle() {
+        if (hasUnshown()) {
+            carried = carried.stream().map(this::settled).toList();
+            run = run.stream().map(this::settled).toList();
+            filled.clear();
+            shownPromises = promises;
+        }
     }
 
     private Entry settled(Entry entry) {
@@ -275,10 +284,7 @@ final class LiveWindow {
             @Nullable Long added,
             LiveSeams.Owed owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
-        carried = carried.stream().map(this::settled).toList();
-        run = run.stream().map(this::settled).toList();
-        filled.clear();
-        shownPromises = promises;
+        settle();
         List<Entry> older = new ArrayList<>(carried);
         int runLength = run.size();
         if (restarted) {
@@ -455,6 +461,11 @@ final class LiveWindow {
      * @param segmentMs for the target duration of a playlist that the encoder has not written yet
      */
     synchronized String render(boolean ended, int segmentMs) {
+        if (ended && showsPromises()) {
+            promises = Promises.NONE;
+            settle();
+            spliced = true;
+        }
         List<Listed> listed = spliced ? splice() : asWritten;
         IntSummaryStatistics durations = Stream.concat(carried.stream(), run.stream())
                 .mapToInt(entry -> entry.segment.durationMs())
@@ -651,6 +662,9 @@ final class LiveWindow {
             if (item.line().isUri()) {
                 addSegment(item);
                 return;
+            }
+            if (discontinuous && item.line().tag().equals(DISCONTINUITY)) {
+                return; // ffmpeg may write two, which players would count as such.
             }
             if (placedTags.lost().containsKey(item.line().number())) {
                 return; // Players would ask for it, though its segments are gaps.

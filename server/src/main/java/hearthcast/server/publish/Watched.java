@@ -87,6 +87,11 @@ final class Watched {
         return moved;
     }
 
+    /** The date of what was last read, by its source. */
+    long modifiedMs() {
+        return last == null ? 0 : last.stat().modifiedMs();
+    }
+
     long askedMs() {
         return pace.askedMs();
     }
