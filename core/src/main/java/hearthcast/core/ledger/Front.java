@@ -44,12 +44,15 @@ public final class Front implements Node {
     private static final Verdict UNDECIDED = Verdict.NULL_VAL;
     private static final Account.Outcome[] OUTCOMES = Account.Outcome.values();
 
+    /** While a key was seen to be lacking. A long silence ends it, since the key may have come and gone meanwhile. */
+    private record Spell(long sinceUs, long lastUs) {}
+
     private final Env env;
     private final int group;
     private final int replica;
     private final Supplier<Keyring> keys;
     private final BooleanSupplier hasEveryKey;
-    private final Map<Integer, Long> unknownEpochsSinceUs = new HashMap<>();
+    private final Map<Integer, Spell> unknownEpochs = new HashMap<>();
     private final CreditLog log;
     private final Counters<FrontCounter> counters = new Counters<>(FrontCounter.class);
     private final Inbound inbound = new Inbound();
@@ -246,10 +249,14 @@ public final class Front implements Node {
     /** A receipt under a key that no server has can never be checked, and would hold up all that its box earns later. */
     private boolean isLost(int epoch) {
         if (!hasEveryKey.getAsBoolean()) {
-            unknownEpochsSinceUs.clear();
+            unknownEpochs.clear();
             return false;
         }
-        return env.nowUs() - unknownEpochsSinceUs.computeIfAbsent(epoch, _ -> env.nowUs()) >= KEY_PATIENCE_US;
+        long nowUs = env.nowUs();
+        Spell spell = unknownEpochs.get(epoch);
+        long sinceUs = spell == null || nowUs - spell.lastUs >= KEY_PATIENCE_US ? nowUs : spell.sinceUs;
+        unknownEpochs.put(epoch, new Spell(sinceUs, nowUs));
+        return nowUs - sinceUs >= KEY_PATIENCE_US;
     }
 
     /** The most that this receipt of a run can earn, or -1 if its lease was not granted. */

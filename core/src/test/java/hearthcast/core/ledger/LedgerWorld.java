@@ -43,6 +43,7 @@ final class LedgerWorld implements Directory, CreditLog {
     Consumer<byte[]> onCommit = _ -> {};
     Keyring keys = KEYS;
     int leader = 2;
+    boolean hasEveryKey;
     double faultRate;
     long commitUs = 10_000;
     long datagramsToLedger;
@@ -58,7 +59,7 @@ final class LedgerWorld implements Directory, CreditLog {
     LedgerWorld(long seed) {
         random = new SplittableRandom(seed);
         for (int replica = 0; replica < 3; replica++) {
-            fronts.add(new Front(env(replica), 0, replica, () -> keys, this));
+            fronts.add(new Front(env(replica), 0, replica, () -> keys, () -> hasEveryKey, this));
             nodes.put((long) replica, fronts.getLast());
         }
     }

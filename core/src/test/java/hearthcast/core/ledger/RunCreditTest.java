@@ -252,6 +252,21 @@ class RunCreditTest {
     }
 
     @Test
+    void twoShortSpellsWithoutAKeyDoNotAddUpToItsLoss() {
+        world.hasEveryKey = true;
+        box.outbox.add(new Receipt(10, 1, 0, 77, 1, 1_000, 0, 0));
+        world.run(40 * SECOND);
+        world.down.add(2L);
+        world.run(300 * SECOND);
+        world.down.clear();
+        world.run(50 * SECOND);
+        assertThat(box.verdicts).isEmpty();
+
+        world.run(100 * SECOND);
+        assertThat(box.verdicts.values()).containsExactly(Verdict.EXPIRED);
+    }
+
+    @Test
     void aReceiptOfALaterFormWaitsOnTheBox() {
         box.outbox.add(proven(1, 0, 123, 1_000, Receipt.TOTAL + 1));
         world.run(600 * SECOND);
