@@ -14,6 +14,6 @@
 
 **Cost.** Each live segment is decrypted and scanned once more. A packager whose files never look finished runs up to one segment later. Making gaps of such files would have stopped its channel.
 
-**Still open.** A file without known framing shows nothing, nor does an MP4 that pauses after its first whole fragment, or after any in an MPD.
+**Still open.** A file without known framing shows nothing. An MP4 [now does](shaka_low_latency_is_cut_short.md).
 Up to the moment that it grows, such a file cannot be told from a finished one, and it may grow at any time, so no wait is enough. Its rest cannot be put on the track afterwards, since the next sequence number is signed and out.
 `StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` had been made to pass by dropping that demand. It is back, and expected to fail.

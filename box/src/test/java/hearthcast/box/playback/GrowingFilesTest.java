@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.server.source.Cdn.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A live file that is listed before it is finished reaches its track whole. */
 class GrowingFilesTest extends CdnStage {
@@ -54,9 +56,60 @@ class GrowingFilesTest extends CdnStage {
         assertOnTrack(odd, 506);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 25, 49})
+    void anMp4IsWaitedForBetweenAnyTwoFragments(int written) throws Exception {
+        serve(
+                "#EXT-X-MAP:URI=\"init.mp4\"\n",
+                n -> fragments(n, n == SLOW && nowMs < 2000 * SLOW + 1500 ? written : 50));
+        run(14);
+
+        assertOnTrack(n -> fragments(n, 50), 507);
+    }
+
+    /** Its packager adds a fragment every 40 ms, late by the MPD's clock. A file may have more than its nominal 50. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, 0,    50, 505",
+        "false, 100,  52, 505",
+        "false, 2500, 52, 505",
+        "false, 5100, 52, 503",
+        "true,  100,  50, 505",
+        "true,  2300, 50, 505"
+    })
+    void aSegmentThatOnlyTheClockListsIsWaitedForHoweverLateItsPackagerIs(
+            boolean isComplete, int lateMs, int count, long last) throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "m.mpd" -> ok("""
+                <MPD type='dynamic' availabilityStartTime='1970-01-01T00:16:30Z'><Period start='PT0S'>
+                <AdaptationSet mimeType='video/mp4'><Representation id='v'>
+                <SegmentTemplate duration='2' startNumber='495' initialization='init.mp4' media='$Number$.m4s'
+                 availabilityTimeComplete='%s'/></Representation></AdaptationSet></Period></MPD>""".formatted(isComplete));
+            case "init.mp4" -> ok(Samples.header());
+            default -> {
+                long n = Long.parseLong(ask.name().replace(".m4s", ""));
+                long written = Math.min(count, (nowMs - lateMs - 2000 * n) * count / 2000);
+                yield written > 0 ? ok(fragments(n, (int) written)) : status(404);
+            }
+        };
+        startWhenReady("/m.mpd");
+        run(14);
+
+        assertOnTrack(n -> fragments(n, count), last);
+    }
+
+    private static byte[] fragments(long number, int count) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        for (int i = 0; i < count; i++) {
+            out.writeBytes(Samples.fragment((int) (2000 * number) + 40 * i));
+        }
+        return out.toByteArray();
+    }
+
     private void serve(String tags, LongFunction<byte[]> segments) throws IOException {
         cdn.script = ask -> switch (ask.name()) {
             case "v.m3u8" -> ok(window(0, WINDOW, tags, n -> n + ".ts"));
+            case "init.mp4" -> ok(Samples.header());
             case "k.key" -> ok(KEY);
             default -> ok(segments.apply(Long.parseLong(ask.name().replace(".ts", ""))));
         };

@@ -11,7 +11,6 @@ import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -35,6 +34,9 @@ public final class Containers {
 
     private static final String AUDIO_TIMESTAMP = "com.apple.streaming.transportStreamTimestamp\0";
     private static final long TICKS_PER_MS = 90;
+
+    /** A transport stream's timestamps tell its length only to within a packet of sound, or a tenth if that is rounded. */
+    private static final int PACKETS_ERROR_MS = 200;
 
     /** A transport stream's clock has 33 bits. */
     private static final long WRAP_MS = (1L << 33) / TICKS_PER_MS;
@@ -90,35 +92,33 @@ public final class Containers {
         if (boxes.isEmpty() || boxes.getLast().end + BOX_HEAD_BYTES <= segment.length) {
             return false; // A box runs to the end, or its size has another form.
         }
-        return boxes.getLast().end != segment.length || boxes.getLast().type.equals("moof");
+        return boxes.getLast().end != segment.length || FRAGMENT_BOXES.contains(boxes.getLast().type);
     }
 
     /**
-     * About how long its longest stream plays, if it has several timestamps to tell that by.
+     * Whether its timestamps show that it plays for less than this.
      *
      * @param initialization has an MP4's timescale; may be empty
      */
-    public static OptionalLong lengthMs(byte[] segment, Supplier<byte[]> initialization) {
+    public static boolean fallsShort(byte[] segment, Supplier<byte[]> initialization, int durationMs) {
+        if (!hasPackets(segment, PACKETS_CHECKED)) {
+            return Box.of(segment).find("moof").findAny().isPresent()
+                    && Fragments.fallShort(segment, initialization.get(), durationMs);
+        }
         Map<Long, NavigableSet<Long>> streams = new HashMap<>();
-        BiConsumer<Long, Long> note = (stream, ms) -> {
-            if (ms >= 0) {
-                streams.computeIfAbsent(stream, _ -> new TreeSet<>()).add(ms);
+        for (int at = 0; at + PACKET_BYTES <= segment.length; at += PACKET_BYTES) {
+            long ticks = packetTime(segment, at);
+            if (ticks >= 0) {
+                streams.computeIfAbsent(number(segment, at + 1, 2) & PID, _ -> new TreeSet<>())
+                        .add(ticks / TICKS_PER_MS);
             }
-        };
-        if (hasPackets(segment, PACKETS_CHECKED)) {
-            for (int at = 0; at + PACKET_BYTES <= segment.length; at += PACKET_BYTES) {
-                if (startsUnit(segment, at)) {
-                    note.accept(number(segment, at + 1, 2) & PID, Math.floorDiv(packetTime(segment, at), TICKS_PER_MS));
-                }
-            }
-        } else if (Box.of(segment).find("moof").count() > 1) {
-            Box header = Box.of(initialization.get());
-            Box.of(segment).find("moof").forEach(one -> note.accept(trackOf(one), fragmentStartMs(one, header)));
         }
         return streams.values().stream()
-                .filter(times -> times.size() > 1)
-                .mapToLong(times -> (times.last() - times.first()) * times.size() / (times.size() - 1))
-                .max();
+                        .filter(times -> times.size() > 1)
+                        .mapToLong(times -> (times.last() - times.first()) * times.size() / (times.size() - 1))
+                        .max()
+                        .orElse(durationMs)
+                < durationMs - Math.max(PACKETS_ERROR_MS, durationMs / 10);
     }
 
     /**

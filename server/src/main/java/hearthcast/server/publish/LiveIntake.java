@@ -153,6 +153,9 @@ final class LiveIntake {
                     if (lane.track.newest() == null && !planned.containsKey(lane)) {
                         lane.track.setGrade(one.grade(), one.type().equals("audio"), one.role());
                     }
+                    if (one.hasOpenFiles()) {
+                        lane.track.onOpenFiles();
+                    }
                     planned.computeIfAbsent(lane, _ -> new ArrayList<>()).add(part);
                 }
                 Stream.ofNullable(trouble.last()).forEach(found::add);
@@ -171,6 +174,9 @@ final class LiveIntake {
             return null;
         }
         Address initialization = one.initialization();
+        Reference map = initialization == null
+                ? null
+                : one.reference(initialization, Kind.ASSET).as(FileRole.INITIALIZATION);
         return new Part(
                 source,
                 one,
@@ -180,11 +186,10 @@ final class LiveIntake {
                                 one.reference(one.address(slot), Kind.SEGMENT),
                                 timeline.startMs(one, slot),
                                 one.durationMs(slot),
-                                false))
+                                false,
+                                map))
                         .toList(),
-                initialization == null
-                        ? null
-                        : one.reference(initialization, Kind.ASSET).as(FileRole.INITIALIZATION),
+                map,
                 seriesOf(source, one) != null,
                 one.isOpenEnded() && mpd.isDynamic()
                         ? new Dating(

@@ -127,6 +127,7 @@ final class LiveLane {
             return new Read(part, ready, null);
         }
         Content content = trouble.attempt(() -> title.source.readAsset(file));
+        title.timestamps.onPlaced(file, content == null ? null : content.bytes());
         if (part.isOpen) {
             return new Read(part, ready, content);
         }

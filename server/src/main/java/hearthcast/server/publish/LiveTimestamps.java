@@ -51,9 +51,11 @@ final class LiveTimestamps {
         return Seams.framing(segment, content, this::contentOf);
     }
 
-    /** A key or map, or no bytes if that would take a request. */
+    /** A map or key, but no bytes for a key that would take a request. */
     byte[] atHand(Reference file) {
-        return file.url() == null ? contentOf(file) : Objects.requireNonNullElse(kept(file), new byte[0]);
+        return file.url() == null || file.kind() != Reference.Kind.KEY
+                ? contentOf(file)
+                : Objects.requireNonNullElse(kept(file), new byte[0]);
     }
 
     /** A large map has to be read here, and so has a key that an earlier publisher placed. */

@@ -120,8 +120,8 @@ final class LiveTrack {
     private volatile boolean hasToldOfNoTimes;
     private volatile boolean hasHadSeam;
 
-    /** Whether a file has grown after it was listed. From then on the newest one waits until another is. */
-    private boolean staysBehind;
+    /** Whether a file has grown after it was listed, or its MPD says that one may. Each then waits for the next. */
+    private volatile boolean staysBehind;
 
     private long retryMs = Long.MIN_VALUE;
     private Pace requests = new Pace();
@@ -191,6 +191,11 @@ final class LiveTrack {
         hasTimeline = true;
     }
 
+    /** Tells that its files can be read while they are written, and that their manifest does not say when they are whole. */
+    void onOpenFiles() {
+        staysBehind = true;
+    }
+
     boolean isSound() {
         return isSound;
     }
@@ -246,8 +251,17 @@ final class LiveTrack {
                     ? null
                     : read(segment, isLeftOver, newest && isYoung(segment, nowMs));
             failingMs = content != null ? Long.MAX_VALUE : mayPass() ? Math.min(failingMs, nowMs) : failingMs;
+            Segment next = newest ? null : listed.get(i + 1);
+            Unfinished.Sequel sequel = () -> next != null && (!isClocked || follows(segment, next, isLeftOver));
             if (content != null
-                    && unfinished.holds(first + i, segment, content.bytes(), newest, isYoung(segment, nowMs), nowMs)) {
+                    && unfinished.holds(
+                            first + i,
+                            segment,
+                            content.bytes(),
+                            sequel,
+                            staysBehind && isClocked,
+                            isYoung(segment, nowMs),
+                            nowMs)) {
                 break;
             }
             if (content == null && !segment.optional()) {
@@ -568,6 +582,14 @@ final class LiveTrack {
                 .filter(i -> isThere(listed.get(i), isLeftOver))
                 .findFirst()
                 .orElse(-1);
+    }
+
+    /** The clock lists a segment however late its packager is, and another period's file may be a stored ad's. */
+    private boolean follows(Segment segment, Segment next, BiPredicate<Segment, Stat> isLeftOver) {
+        Reference map = segment.initialization();
+        Reference nextMap = next.initialization();
+        boolean isOthers = map != null && nextMap != null && !map.path().equals(nextMap.path());
+        return !(staysBehind && isOthers) && isThere(next, isLeftOver);
     }
 
     private boolean isThere(Segment segment, BiPredicate<Segment, Stat> isLeftOver) {

@@ -176,7 +176,8 @@ final class PlayersMpd {
     /** See {@link LiveManifest#render}. All but the periods is as the packager last wrote it. */
     String render(Mpd mpd, boolean ended, int listedTracks) {
         Element root = (Element) mpd.root().cloneNode(true);
-        long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), (long) DELAY_SEGMENTS * segmentMs());
+        long behind = DELAY_SEGMENTS + (mpd.timed().stream().anyMatch(Representation::hasOpenFiles) ? 1L : 0L);
+        long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), behind * segmentMs());
         long wantedMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
         offer(ended, listedTracks);
         if (shown(listedTracks).getLast().id >= lostBelowId) {

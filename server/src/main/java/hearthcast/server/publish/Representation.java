@@ -394,6 +394,18 @@ final class Representation {
                 && (inherited("SegmentTimeline").isEmpty() || (!runs.isEmpty() && repeats(runs.getLast()) < 0));
     }
 
+    /** Whether its files appear before they are whole, as for low latency, and no listing tells when they are. */
+    boolean hasOpenFiles() {
+        List<Element> stating = Stream.concat(
+                        addressing.stream(),
+                        levels().stream().flatMap(level -> Xml.children(level, "BaseURL").stream()))
+                .toList();
+        return mpd.isDynamic()
+                && String.valueOf(Xml.attribute(stating, "availabilityTimeComplete"))
+                        .matches("false|0")
+                && isOpenEnded();
+    }
+
     Address file() {
         return new Address(base, "");
     }

@@ -19,8 +19,8 @@ final class Unfinished {
 
     private static final long MOST_PATIENCE_MS = 20_000;
 
-    /** Timestamps tell a length only to within a frame of sound or two, or a tenth if the duration is rounded. */
-    private static final int LENGTH_ERROR_MS = 200;
+    /** After so many files in a row that did not look finished, that is taken for the packager's way. */
+    private static final int HABIT = 2;
 
     /** So many sizes in a row fit a transport stream by chance once in 1,600. */
     private static final int SURE_SIZES = 3;
@@ -33,11 +33,18 @@ final class Unfinished {
         CUT
     }
 
-    private record Held(long number, int size, long sinceMs) {}
+    /** What a manifest has after a segment. */
+    interface Sequel {
+        /** Whether the packager has gone on to a later segment. It may take a request. */
+        boolean hasBegun();
+    }
+
+    private record Held(long number, int size, long sinceMs, boolean hasGrown) {}
 
     private final Function<Reference, byte[]> keysAndMaps;
     private @Nullable Held held;
     private boolean wasFinished;
+    private int oddInARow;
 
     /** How many segments in a row have had a size that encrypted packets can have. */
     private int packetSizes;
@@ -50,33 +57,42 @@ final class Unfinished {
     /**
      * Whether the segment has to wait.
      *
-     * @param isNewest whether none is listed after it
+     * @param mayGrow whether its packager is known to show files while it writes them, so that their looks prove nothing
      * @param isYoung whether the newest has been listed for less than a segment's time
      */
-    boolean holds(long number, Segment segment, byte[] content, boolean isNewest, boolean isYoung, long nowMs) {
-        Sign sign = signOf(segment, content);
-        if (sign == Sign.CUT || (sign == Sign.SHORT && isNewest)) {
-            if (held == null || held.number != number || held.size != content.length) {
-                held = new Held(number, content.length, nowMs);
-            }
-            long patienceMs = Math.min((long) PATIENCE_SEGMENTS * segment.durationMs(), MOST_PATIENCE_MS);
-            if (nowMs - held.sinceMs < patienceMs && (wasFinished || (isNewest && isYoung))) {
-                return true;
-            }
+    boolean holds(
+            long number, Segment segment, byte[] content, Sequel sequel, boolean mayGrow, boolean isYoung, long nowMs) {
+        Reference file = segment.reference();
+        if (file == null || !file.isWhole()) {
+            return false; // A range has the length that was listed, and cannot grow.
+        }
+        if (held == null || held.number != number || held.size != content.length) {
+            held = new Held(number, content.length, nowMs, held != null && held.number == number);
+        }
+        long stillMs = nowMs - held.sinceMs;
+        long patienceMs = Math.min((long) PATIENCE_SEGMENTS * segment.durationMs(), MOST_PATIENCE_MS);
+        boolean isOpen = mayGrow || held.hasGrown;
+        Sign sign = signOf(segment, file, content);
+        if (sign == Sign.CUT && wasFinished && stillMs < patienceMs) {
+            return true;
+        }
+        boolean isInDoubt = sign == Sign.NONE
+                // Subtitles may stay empty.
+                ? (isOpen && stillMs < patienceMs / 2) || (content.length == 0 && isYoung)
+                : stillMs < patienceMs && (isOpen || oddInARow < HABIT || isYoung);
+        if (isInDoubt && !sequel.hasBegun()) {
+            return true;
         }
         if (content.length == 0) {
-            return isNewest && isYoung; // Subtitles may stay so.
+            return false;
         }
-        wasFinished = sign == Sign.NONE;
+        wasFinished = sign != Sign.CUT;
+        oddInARow = sign == Sign.NONE ? 0 : Math.min(oddInARow + 1, HABIT);
         packetSizes = Aes128.mayHoldPackets(content.length) ? Math.min(packetSizes + 1, SURE_SIZES) : 0;
         return false;
     }
 
-    private Sign signOf(Segment segment, byte[] content) {
-        Reference file = segment.reference();
-        if (file == null || !file.isWhole()) {
-            return Sign.NONE; // A range has the length that was listed, and cannot grow.
-        }
+    private Sign signOf(Segment segment, Reference file, byte[] content) {
         Lock lock = file.lock();
         Opened opened = lock == null
                 ? null
@@ -89,10 +105,7 @@ final class Unfinished {
             return Sign.CUT;
         }
         Reference map = segment.initialization();
-        int leastMs = segment.durationMs() - Math.max(LENGTH_ERROR_MS, segment.durationMs() / 10);
-        return Containers.lengthMs(clear, () -> map == null ? new byte[0] : keysAndMaps.apply(map))
-                                .orElse(leastMs)
-                        < leastMs
+        return Containers.fallsShort(clear, () -> map == null ? clear : keysAndMaps.apply(map), segment.durationMs())
                 ? Sign.SHORT
                 : Sign.NONE;
     }

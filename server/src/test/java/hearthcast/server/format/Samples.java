@@ -1,7 +1,11 @@
 package hearthcast.server.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -22,6 +26,42 @@ public final class Samples {
             out.putInt(at, 0x47010010);
         }
         return out.array();
+    }
+
+    /** An MP4's header, with one track that counts in milliseconds and has samples of 40. */
+    public static byte[] header() {
+        return box(
+                "moov",
+                box("trak", box("tkhd", words(0, 0, 0, 1)), box("mdia", box("mdhd", words(0, 0, 0, 1000)))),
+                box("mvex", box("trex", words(0, 1, 1, 40))));
+    }
+
+    /** One sample for that header. Fragments take turns in the three ways to give its duration. */
+    public static byte[] fragment(int startMs) {
+        int way = startMs / 40 % 3;
+        byte[] track = box(
+                "traf",
+                box("tfhd", way == 0 ? words(0xa, 1, 1, 40) : words(0, 1)),
+                box("tfdt", words(0, startMs)),
+                box("trun", way == 1 ? words(0x301, 1, 0, 40, 4) : words(0, 1)));
+        return joined(box("moof", track), box("mdat", words(startMs)));
+    }
+
+    private static byte[] box(String type, byte[]... parts) {
+        byte[] content = joined(parts);
+        return joined(words(8 + content.length), type.getBytes(UTF_8), content);
+    }
+
+    private static byte[] words(int... values) {
+        ByteBuffer out = ByteBuffer.allocate(4 * values.length);
+        out.asIntBuffer().put(values);
+        return out.array();
+    }
+
+    private static byte[] joined(byte[]... parts) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        List.of(parts).forEach(out::writeBytes);
+        return out.toByteArray();
     }
 
     /** As HLS's AES-128 has it, with the first 16 bytes of the key. */
