@@ -41,9 +41,9 @@ Model testers' suspicions, and what became of each.
 
 | Lead | Verdict |
 |---|---|
-| Bytes that no player got count as played | Not tried |
+| Bytes that no player got count as played | [Open](../bugs/played_figures_are_inexact.md) |
 | A live stream on the calm demo turns the header amber | Not tried |
-| `check` with one origin's host left out may pass the cap | Not tried |
+| `check` with one origin's host left out may pass the cap | [Fixed](../bugs/check_passes_cut_between_rows.md) |
 | `check --cap-mbps` overrides the record's cap | No broken promise: it judges by the cap that the user gave |
 | A second `drill` deletes the folder of a running one | True by reading, for the same `--out`. Not tried. |
 | The demo's sample comes back after `unpublish` | No broken promise: each start prints its address |

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlayedTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -24,6 +25,19 @@ class PlayedTest {
 
     @Test
     void aReportThatAPausedSchedulerMayYetReadIsNotSentAgain() throws Exception {
+        assertThat(reportAfterOneThatTimedOut().counts()).containsEntry(Played.Count.PEER, 5L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "reports have no number, so none can be repeated safely",
+            withExceptions = AssertionError.class)
+    void aReportThatItsSchedulerNeverReadIsCountedByAnother() throws Exception {
+        assertThat(reportAfterOneThatTimedOut().counts()).containsEntry(Played.Count.PEER, 1_005L);
+    }
+
+    /** The first is of 1,000 bytes, and 5 more are played before the second. */
+    private static Played.Report reportAfterOneThatTimedOut() throws Exception {
         Played played = new Played();
         List<Played.Report> heard = new CopyOnWriteArrayList<>();
         HttpServer well = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> {
@@ -47,6 +61,6 @@ class PlayedTest {
         } finally {
             well.stop(0);
         }
-        assertThat(heard.getFirst().counts()).containsEntry(Played.Count.PEER, 5L);
+        return heard.getFirst();
     }
 }

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A pilot as its operator runs it, on real sockets. Nothing is fetched from the fallback. */
 @Tag("real-time")
@@ -54,7 +56,7 @@ class PilotTest {
                 null,
                 Addresses.LOOPBACK,
                 new GatewaySettings(Addresses.toSocket(Addresses.LOOPBACK), List.of(), List.of()),
-                null,
+                Addresses.toSocket(Addresses.LOOPBACK),
                 new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED)));
     }
 
@@ -118,6 +120,34 @@ class PilotTest {
         eventually("it plays", () -> get("index.m3u8").statusCode() == 200);
         assertThat(cluster.cluster().control().listing().pages())
                 .allMatch(page -> page.fallbacks().isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a segment counts whole once the gateway has it",
+            withExceptions = AssertionFailedError.class)
+    void bytesThatNoPlayerGotDoNotCountAsPlayed() throws Exception {
+        HttpRequest part = HttpRequest.newBuilder(URI.create(box.info().gateway() + "/film/1.ts"))
+                .header("Range", "bytes=0-999")
+                .build();
+        eventually("it plays", () -> get("0.ts").statusCode() == 200);
+        double before = playedFromCentral();
+        eventually(
+                "the part comes",
+                () -> http.send(part, HttpResponse.BodyHandlers.discarding()).statusCode() == 206);
+
+        assertThat(playedFromCentral() - before).isEqualTo(1_000);
+    }
+
+    private double playedFromCentral() throws Exception {
+        HttpRequest scrape =
+                HttpRequest.newBuilder(URI.create(box.info().metrics())).build();
+        return http.send(scrape, HttpResponse.BodyHandlers.ofString())
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("hearthcast_viewer_bytes_total{source=\"central\"}"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum();
     }
 
     private List<Long> homesTakingPart() throws Exception {

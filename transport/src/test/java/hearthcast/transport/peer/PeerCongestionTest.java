@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In virtual time, so the figures are the same on any machine. */
 class PeerCongestionTest {
@@ -174,8 +175,19 @@ class PeerCongestionTest {
     @ParameterizedTest
     @CsvSource({"5000, 0, 200", "5000, 0, 16", "8000, 3000, 200"})
     void norDoesJitterAsLongAsTheBuffer(int turnsEveryUs, int meanLateUs, int limitMbps) {
-        Street noisy = new Street(LINE, limitMbps * MBPS);
-        Street quiet = new Street(LINE, LINE);
+        assertThat(householdsShareUnderJitter(turnsEveryUs, meanLateUs, limitMbps, Street.SEED))
+                .isGreaterThan(0.8);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the margin is thinner than the spread among seeds", withExceptions = AssertionError.class)
+    void norDoesItWithOtherDraws() {
+        assertThat(householdsShareUnderJitter(5_000, 0, 16, 1)).isGreaterThan(0.8);
+    }
+
+    private double householdsShareUnderJitter(int turnsEveryUs, int meanLateUs, int limitMbps, long seed) {
+        Street noisy = new Street(LINE, limitMbps * MBPS, 1, seed);
+        Street quiet = new Street(LINE, LINE, 1, seed);
         quiet.uplink.bufferUs = 6_000;
         noisy.uplink.bufferUs = 6_000;
         noisy.turnsEveryUs = turnsEveryUs;
@@ -183,7 +195,7 @@ class PeerCongestionTest {
         noisy.viewer(40_000).play(LEASE, FOREVER);
         noisy.viewer(44_000).play(LEASE, FOREVER);
         noisy.run(10 * SECOND);
-        assertThat((double) cubic(noisy, 20) / cubic(quiet, 20)).isGreaterThan(0.8);
+        return (double) cubic(noisy, 20) / cubic(quiet, 20);
     }
 
     @ParameterizedTest

@@ -34,6 +34,7 @@ final class Street implements Source {
     static final long BOX = Address.of(1, 1);
     static final int MBPS = 125_000;
     static final int SECOND = 1_000_000;
+    static final long SEED = 12;
 
     private static final int HEADER_BYTES = 42;
     private static final int BUFFER_US = 200_000;
@@ -43,7 +44,7 @@ final class Street implements Source {
 
     private record Event(long atUs, long order, Runnable task) {}
 
-    final SplittableRandom random = new SplittableRandom(12);
+    final SplittableRandom random;
     final Line uplink;
     final Host box = new Host(BOX, 0);
     final List<Proof> proofs = new ArrayList<>();
@@ -77,6 +78,11 @@ final class Street implements Source {
     }
 
     Street(int lineBytesPerS, int limitBytesPerS, int shrink) {
+        this(lineBytesPerS, limitBytesPerS, shrink, SEED);
+    }
+
+    Street(int lineBytesPerS, int limitBytesPerS, int shrink, long seed) {
+        random = new SplittableRandom(seed);
         uplink = new Line(lineBytesPerS);
         box.path.serve(new Supply(this, new Disk(), new Rate(limitBytesPerS), shrink), task -> after(0, task));
     }
