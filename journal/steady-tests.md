@@ -9,7 +9,7 @@ A model read the tests of 0.5.0, and listed seven. No limit, workload or seed wa
 | T3 | Two of `BrowserTest` | Chromium might not stall, beside tests that fill every core | They are tagged `real-time` |
 | T4 | `DirectoryUnderCapTest` | A reply could wait 3.4 s of a home's 4; the test read its clock later than the limiter | The longest wait is 2.8 s, and seconds are judged by the limiter's own readings |
 | T5 | `DemoTest`, after `unpublish` | [The product](bugs/unpublish_passes_before_homes_hear.md) | |
-| T6, K150 | `PlacementBenchTest` | `wrong_pair` came only with [unreleased work](unreleased-work.md). An order that is 1 s late counts as `wrong_segment`. | None: it is tagged `real-time`, and a second's delay on loopback takes a stalled machine |
+| T6, K150 | `PlacementBenchTest` | `wrong_pair` came only with [unreleased work](unreleased-work.md). An order that is 1 s late counts as `wrong_segment`. | A grant is wrong only if its order has still not come at the end, and the generator's sockets dropped nothing. `MixedRoutersTest` checks orders and reach in virtual time. |
 | T7 | `DemoTest`, the boxes' disks | A file was renamed between being listed and being read | `BusyFolder` begins again, so it skips none |
 
 With T4 went T21: that test counted its own interrupted calls as refusals, and now counts only those from before it closes.

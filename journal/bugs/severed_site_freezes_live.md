@@ -12,4 +12,4 @@
 
 **Cost.** While a channel stands still or has ended, a probe is up to six asks, and waits a few tenths of a second for a dead scheduler. A home that reaches only cut-off schedulers still cannot tell that from a stalled encoder.
 
-**Test.** `CutLinksTest` makes seeded cuts, whole sites and single directions; 24 of its first 40 seeds failed before. Also `CutOffServersTest.oneOriginsWordDoesNotMakeAShardDown` and `aLiveSegmentIsFoundAtAnOriginThatNoShardHears`.
+**Test.** `CutLinksTest` makes seeded cuts, whole sites and single directions; 24 of its first 40 seeds fail on the parent of the fix, 97a75ee3, as a second run confirmed. Seeds 1,000 to 1,999 were run once at 1489b13f, and all passed. Also `CutOffServersTest.oneOriginsWordDoesNotMakeAShardDown` and `aLiveSegmentIsFoundAtAnOriginThatNoShardHears`.
