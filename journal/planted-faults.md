@@ -33,6 +33,6 @@ A model read the checks of 0.5.0, and listed those that were blind or had been l
 
 - Taking the test of reach out of `Shortlist.suits` alone failed no seed of `MixedRoutersTest`. Relays are also chosen by reach before that.
 - Control's directory is still not metered in a drill. Schedulers' rows are required to be there, but no fault was planted in them: eight polling homes cannot take enough to break a cap.
-- The audit ran on 32 cores with a load of 300 to 600. In `drill` every rule held but `complete`, since two kills hit nothing. In `routers` timers were 4 s late, no receipt was acknowledged, and five rules were broken or unproven.
+- The audit ran on 32 cores with a load of 300 to 600. In `drill` every rule held but `complete`, since two kills hit nothing. In `routers` timers were 4 s late, neither control nor the ledger kept a leader, no receipt was acknowledged, and five rules were broken or unproven.
   `gateways` stopped when a ledger replica was not ready in 60 s. Its automatic stream was then run alone, and held. All three need a run on a calm machine.
 - That stream's first form demanded both rungs under the low cap, and got only the lowest: no home's share fits the top. It now raises the cap while they play.
