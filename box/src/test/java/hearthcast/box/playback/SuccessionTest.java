@@ -136,6 +136,69 @@ class SuccessionTest extends ChannelStage {
                 .isEqualTo(index().playlists().keySet());
     }
 
+    @Test
+    void aSuccessorKnowsSegmentsWhoseNamesHaveAFreshToken() throws Exception {
+        cdn.script = ask -> Cdn.ok(
+                ask.name().endsWith(".ts")
+                        ? Cdn.media(ask.name().split("-", 2)[0])
+                        : playlist(0, 0, newest, n -> "s" + n + "-" + newest));
+        Input input = new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access());
+        for (int n = 0; n < 4; n++) {
+            newest = n;
+            replacePublisher(input, false);
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(window("v.m3u8").values()).hasSize(4).allMatch(one -> one.discontinuities == 0);
+    }
+
+    @Test
+    void aSuccessorsWindowOfNothingButGapsDoesNotGoBack() throws Exception {
+        NavigableMap<Long, String> played = new TreeMap<>();
+        for (int n = 0; n < 8; n++) {
+            int first = Math.max(0, n - 2);
+            encoder.write("s" + n + ".ts", "s" + n);
+            encoder.write("v.m3u8", playlist(first, first, n, k -> k < 3 ? "s" + k : GAP));
+            if (n < 2) {
+                replacePublisher(local("v.m3u8"), false);
+            }
+            play(played);
+        }
+
+        assertThat(played).hasSize(8);
+    }
+
+    /** The seeded test leaves out these steps, since behind its mirrors no publisher may ever see the old run's end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPublisherMayDieAtAnyStepAroundItsEncodersRestart(boolean standby) throws Exception {
+        for (int dies = 2; dies < 9; dies++) {
+            encoder = new ScriptedEncoder(folder.resolve("dies" + dies), "");
+            cluster.titles.clear();
+            NavigableMap<Long, String> played = new TreeMap<>();
+            for (int n = 0; n < 12; n++) {
+                int start = n < 5 ? 0 : 5;
+                int first = Math.max(0, n - start - 3);
+                encoder.write((n - start) + ".ts", "s" + n);
+                encoder.write("v.m3u8", playlist(first, first, n - start, Integer::toString));
+                if (n == dies) {
+                    running.removeFirst();
+                }
+                if (n == 0 || n == (standby ? 1 : dies)) {
+                    running.add(
+                            new LiveChannel(cluster, "tv", local("v.m3u8"), 3000, n > 0 && standby, env, notices::add));
+                }
+                play(played);
+            }
+            running.clear();
+
+            assertThat(played.values())
+                    .as("it died at %d", dies)
+                    .containsExactlyElementsOf(
+                            IntStream.range(0, 12).mapToObj(n -> "s" + n).toList());
+        }
+    }
+
     /** One rung's playlist reaches further back than the other's. */
     @ParameterizedTest
     @CsvSource({
@@ -200,13 +263,14 @@ class SuccessionTest extends ChannelStage {
         return text.toString();
     }
 
-    /** For one segment's time. A number has to keep its content. */
+    /** For one segment's time. A number has to keep its content, and the playlist must not go back. */
     private void play(NavigableMap<Long, String> played) throws IOException {
         for (int step = 0; step < SEGMENT_MS / STEP_MS; step++) {
             pass(STEP_MS);
             window("v.m3u8")
                     .forEach((number, one) -> assertThat(played.computeIfAbsent(number, _ -> one.content))
                             .isEqualTo(one.content));
+            assertThat(window("v.m3u8").lastKey()).isEqualTo(played.lastKey());
         }
     }
 

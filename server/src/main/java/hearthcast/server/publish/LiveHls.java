@@ -248,8 +248,10 @@ final class LiveHls implements LiveManifest {
             }
         }
         LivePlaylist lone = media.get(top.file().path());
-        boolean playsAlone = lone != null && lone.hasSegments() && lone.track().track() < listedTracks;
-        if (multivariant != null || (!playsAlone && !offered.isEmpty())) {
+        if (lone != null && lone.track().hasHadSegments() && lone.track().track() < listedTracks) {
+            offered = "";
+        }
+        if (multivariant != null || !offered.isEmpty()) {
             texts.put(top.file().path(), offered);
         }
         return texts;

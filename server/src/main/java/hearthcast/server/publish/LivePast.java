@@ -94,7 +94,7 @@ final class LivePast {
             Segment now = listed.get(at--);
             Reference file = now.reference();
             if (one.placed != null) {
-                return file != null && one.isCalled(file) && one.is(reader.apply(file));
+                return file != null && (file.url() != null || one.isCalled(file)) && one.is(reader.apply(file));
             }
             if (!now.optional() && !one.isCalled(file)) {
                 return false;
