@@ -66,5 +66,5 @@ and its figures are the old ones exactly. The real players above ran with 128 Ki
 ## Not cured
 
 VLC takes a ladder's top rung even on a line of less than half its rate. From nginx it then plays with long stalls. Through the gateway it stops if one
-segment takes over about 20 s, probably at its limit of redirects. GStreamer once showed nothing of a film in 1 s segments from boxes, with no refusal;
+segment takes over about 20 s, probably at its limit of redirects ([since fixed](bugs/slow_segment_stops_vlc.md)). GStreamer once showed nothing of a film in 1 s segments from boxes, with no refusal;
 that was before bytes were counted as they arrive, and was not traced.

@@ -18,5 +18,5 @@ On that machine some answers were late all the same, from waiting for a processo
 **That was not enough.** The case broke in both of its last runs, at loads of 138 and 30: first fetches with 50 ms computed for 52 and 55 ms, and ended after 62 and 63. So it does not take a slower processor.
 A copy with shorter deadlines too was expected to fail. On an idle machine it did, and its control held.
 
-**Second fix (K82, K83).** Warming more code would leave every other way of keeping that thread busy, such as a burst to verify or an application's callback. `Backstop` refuses from a thread of its own, with 4% of the time left.
-It costs that thread, and a request that the core would have ended within the last 4% is now `TOO_SLOW`. The case then held, in one run on a loaded machine. Its test is `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`.
+**Second fix (K82, K83).** Warming more code would leave every other way of keeping that thread busy, such as a burst to verify or an application's callback. `Backstop` refuses from a thread of its own, with 4% of the time left, or 25 ms at most.
+It costs that thread, and a request that the core would have ended within that time is now `TOO_SLOW`. The case then held, in one run on a loaded machine. Its test is `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`.

@@ -16,6 +16,9 @@ final class Backstop implements AutoCloseable {
     /** It leaves one part in this many of the time, which is half of what the core does. */
     private static final int MARGIN_PARTS = 25;
 
+    /** A long request's lower rung may be in hand, and should have most of the core's margin to come out. */
+    private static final Duration MOST_MARGIN = Duration.ofMillis(25);
+
     private static final int RETRY_MS = 500;
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
@@ -32,7 +35,7 @@ final class Backstop implements AutoCloseable {
     }
 
     CompletableFuture<Fetched> guard(CompletableFuture<Fetched> request, long askedNs, Duration deadline) {
-        long endNs = askedNs + deadline.toNanos() - deadline.toNanos() / MARGIN_PARTS;
+        long endNs = askedNs + deadline.toNanos() - Math.min(deadline.toNanos() / MARGIN_PARTS, MOST_MARGIN.toNanos());
         Future<?> refusal = timer.schedule(
                 () -> request.completeExceptionally(HomeHost.refusal(Refusal.TOO_SLOW, RETRY_MS)),
                 endNs - System.nanoTime(),

@@ -56,7 +56,7 @@ final class Backups {
             PlaylistLine copy = line;
             String uri = line.uri();
             if (uri != null && !uri.isEmpty()) {
-                if (!Uris.isPlainRelative(uri) || TrackLayout.hasOwnNames(uri)) {
+                if (!Uris.isPlainRelative(uri) || TrackLayout.hasOwnNames(uri) || uri.contains(Target.AUTO)) {
                     return document;
                 }
                 String query = uri.substring(Uris.path(uri).length()).replaceFirst("^\\?", "");

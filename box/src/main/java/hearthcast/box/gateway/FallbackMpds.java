@@ -63,7 +63,7 @@ final class FallbackMpds {
         return found;
     }
 
-    /** Just after a cut, the home's index may lack what players have been told of. VLC quits at a 404. */
+    /** Just after a cut, the home's index may lack what players have been told of. */
     Found afterCut(Found own, Title title, TitleIndex last, FallbackUrl fallback, Request request)
             throws InterruptedException {
         boolean mayLack = own instanceof Found.Nothing && System.nanoTime() - returnedByNs < 0;

@@ -36,6 +36,7 @@ final class OpenTitle {
     private final long segmentNs;
     private final SegmentFetcher fetcher;
     private final Indexes indexes;
+    private final Segments segments;
     private final IndexNews news;
     private final Playback playback;
     private final Map<String, ShownMpd> mpds;
@@ -81,6 +82,7 @@ final class OpenTitle {
         this.segmentNs = TimeUnit.MILLISECONDS.toNanos(title.tracks().getFirst().segmentMs());
         this.fetcher = fetcher;
         this.indexes = indexes;
+        this.segments = segments;
         news = new IndexNews(title.id(), segmentNs, fetcher, indexes, clockNs);
         playback = new Playback(title.id(), title.nonce(), fetcher, segments, this::onFetched);
         lag = new EdgeLag(segmentNs / 1_000);
@@ -234,7 +236,7 @@ final class OpenTitle {
             return known;
         }
         try {
-            newerIsMissing = news.look(patience, need == Need.CERTAIN);
+            setNewerIsMissing(news.look(patience, need == Need.CERTAIN));
             lookedNs = clockNs.getAsLong();
             if (need != Need.LAGGING) {
                 lag.end();
@@ -263,9 +265,17 @@ final class OpenTitle {
         try {
             return show(news.read(sequence, patience));
         } catch (Unavailable e) {
-            newerIsMissing = e;
+            setNewerIsMissing(e);
             lag.end();
             throw e;
+        }
+    }
+
+    /** The player gets the old playlist and asks for nothing, so this may be a shortage's only sign. */
+    private void setNewerIsMissing(@Nullable Unavailable why) {
+        newerIsMissing = why;
+        if (why != null) {
+            segments.onRefused(why);
         }
     }
 

@@ -1,6 +1,9 @@
 package hearthcast.box.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hearthcast.box.gateway.OpenTitles.Found;
+import hearthcast.common.io.Crc;
 import hearthcast.core.catalog.Title;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.file.Path;
@@ -33,8 +36,8 @@ final class Reloaders {
     record Key(Caller caller, int url) {
         static Key of(Request request) {
             Target target = request.target();
-            return new Key(
-                    Caller.of(request), (target.title() + "/" + target.path() + "?" + target.token()).hashCode());
+            String url = target.title() + "/" + target.path() + "?" + target.token();
+            return new Key(Caller.of(request), Crc.of(url.getBytes(UTF_8)));
         }
     }
 

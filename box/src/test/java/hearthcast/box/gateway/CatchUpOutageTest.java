@@ -117,6 +117,15 @@ class CatchUpOutageTest {
     }
 
     @Test
+    void anIndexThatTheCapRefusesKeepsPlayersOffTheFallbackAtOnce() throws Exception {
+        assertThat(titles.isOverloaded()).isFalse();
+        pass(2);
+
+        assertThat(find("live.m3u8")).isInstanceOf(Found.Text.class);
+        assertThat(titles.isOverloaded()).isTrue();
+    }
+
+    @Test
     void aRecordingNeedsNoNewerIndex() throws Exception {
         Files.writeString(playlist, Files.readString(playlist) + "#EXT-X-ENDLIST\n");
         for (long atMs = 9_000; stream.poll(cluster, atMs); ) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.Browser;
+import hearthcast.client.hls.FallbackUrl;
 import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
@@ -73,6 +74,17 @@ class AutoStreamTest {
         assertThat(variants).hasSize(1);
         assertThat(cluster.get(chosen.get(1)).body()).isEqualTo(files("v1/init_1.mp4", "v1/1.seg"));
         assertThat(cluster.get(chosen.get(2)).body()).isEqualTo(files("v0/init_0.mp4", "v0/2.seg"));
+    }
+
+    @Test
+    void theFallbackIsNotSaidToHaveIt() throws Exception {
+        publish("");
+        cluster.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/master.m3u8"));
+
+        assertThat(links("show/hearthcast-auto-master.m3u8", PAGE))
+                .singleElement()
+                .asString()
+                .startsWith("show/");
     }
 
     @Test

@@ -13,6 +13,7 @@ import hearthcast.server.publish.LiveEnv;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -400,6 +401,18 @@ class ChannelPlayerTest extends ChannelStage {
         assertThat(cluster.get(segment.formatted(3), ffmpeg).statusCode()).isEqualTo(404);
         assertThat(cluster.get(segment.formatted(6), ffmpeg).statusCode()).isEqualTo(204);
         assertThat(cluster.get(segment.formatted(6)).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void onlyAPageThatTunesInDuringAnOutageGetsAPeriodWithAnEnd() throws Exception {
+        LiveEnv longAgo = new LiveEnv(InstantSource.fixed(Instant.parse("2026-01-01T00:00:04Z")), Runnable::run);
+        encoder.segment(0, HIGH, LOW);
+        running.add(new LiveChannel(
+                cluster, "tv", Input.of(encoder.folder.resolve("top.mpd")), 0, false, longAgo, _ -> {}));
+        encode(1, HIGH, LOW);
+
+        assertThat(mpd("User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN)).contains("<Period duration=");
+        assertThat(mpd("User-Agent", "libmpv")).contains("<Period id=");
     }
 
     @Test
