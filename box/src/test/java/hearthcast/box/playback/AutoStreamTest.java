@@ -280,6 +280,37 @@ class AutoStreamTest {
     }
 
     @Test
+    void aLowerRungOfByteRangesKeepsItsLadder() throws Exception {
+        encode("");
+        Files.write(folder.resolve("v1/all.seg"), files("v1/0.seg", "v1/1.seg", "v1/2.seg", "v1/3.seg"));
+        StringBuilder text = new StringBuilder("#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-TARGETDURATION:1\n");
+        for (int n = 0, at = 0; n < SEGMENTS; n++) {
+            int length = files("v1/" + n + ".seg").length;
+            text.append("#EXTINF:1,\n#EXT-X-BYTERANGE:%d@%d\nall.seg\n".formatted(length, at));
+            at += length;
+        }
+        Files.writeString(folder.resolve("v1/index.m3u8"), text + "#EXT-X-ENDLIST\n");
+        cluster.publish(folder.resolve("master.m3u8"), "show");
+
+        assertThat(links("show/hearthcast-auto-master.m3u8", PAGE)).hasSize(2);
+    }
+
+    @Test
+    void aLanguageThatOnlyALowerRungIsPlayedWithIsNotLost() throws Exception {
+        encode("");
+        Ffmpeg.run(folder, Ffmpeg.source(SEGMENTS) + " -map 1 -f hls en.m3u8 -map 1 -f hls fr.m3u8");
+        String variant = """
+                #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="%1$s",NAME="%1$s",LANGUAGE="%1$s",URI="%1$s.m3u8"
+                #EXT-X-STREAM-INF:BANDWIDTH=%2$d,AUDIO="%1$s"
+                v%3$d/index.m3u8
+                """;
+        String top = "#EXTM3U\n" + variant.formatted("en", 300_000, 0) + variant.formatted("fr", 100_000, 1);
+        cluster.publish(Files.writeString(folder.resolve("master.m3u8"), top), "show");
+
+        assertThat(links("show/hearthcast-auto-master.m3u8", PAGE)).hasSize(2);
+    }
+
+    @Test
     void encryptedRungsAreMixedOnlyUnderOneKeyAndIv() throws Exception {
         Files.writeString(folder.resolve("k.key"), "0123456789abcdef");
         Files.writeString(folder.resolve("key.info"), "../k.key\nk.key\n" + "0".repeat(32) + "\n");

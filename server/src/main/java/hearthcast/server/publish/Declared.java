@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a top playlist tells players of a variant's content. An automatic stream is declared as its top rung is, so that has to
  * hold for every rung below.
  *
- * @param languages of the renditions that lie in the variant's own segments
+ * @param languages of the sound that it is played with
  */
 record Declared(List<String> codecs, Set<String> languages) {
     static final Declared NOTHING = new Declared(List.of(), Set.of());

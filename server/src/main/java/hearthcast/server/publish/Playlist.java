@@ -127,12 +127,10 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
                 .orElse(null);
     }
 
-    /** Of the sound in a variant's own segments, which its group lists without a URI. */
     private Set<String> languagesIn(PlaylistLine variant) {
         return items.stream()
                 .map(Item::line)
                 .filter(line -> "AUDIO".equals(line.attribute("TYPE"))
-                        && line.uri() == null
                         && Objects.equals(line.attribute("GROUP-ID"), variant.attribute("AUDIO")))
                 .flatMap(line -> Stream.ofNullable(line.attribute("LANGUAGE")))
                 .collect(Collectors.toSet());

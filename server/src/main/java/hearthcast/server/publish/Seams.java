@@ -35,6 +35,9 @@ final class Seams {
     static Optional<Framing> framing(Segment segment, byte[] content, Function<Reference, byte[]> files) {
         Reference map = segment.initialization();
         Lock lock = lockOf(segment);
+        if (segment.reference() != null && !segment.reference().isWhole()) {
+            return Optional.empty(); // A gateway mixes only whole files.
+        }
         if (lock == null) {
             return Framing.of(content, map == null ? new byte[0] : files.apply(map));
         }
