@@ -32,10 +32,10 @@ final class Inquiry implements AutoCloseable {
     private volatile boolean underLeader;
     private volatile String obstacle = "asking the other replicas where they stand";
 
-    Inquiry(ReplicaConfig config, OtherReplicas peers, Standing own) throws IOException {
+    Inquiry(ReplicaConfig config, OtherReplicas peers, Rejoin rejoin) throws IOException {
         this.config = config;
         this.peers = peers;
-        rejoin = new Rejoin(peers.indexes(), own);
+        this.rejoin = rejoin;
         order = new RecoveryOrder(config.dir());
         order.offer();
         Thread.ofPlatform().name("replica-inquiry").daemon().start(this::run);
@@ -43,6 +43,10 @@ final class Inquiry implements AutoCloseable {
 
     synchronized Optional<TermIndex> floor() {
         return rejoin.floor();
+    }
+
+    synchronized Waiver waiver() {
+        return rejoin.waiver();
     }
 
     synchronized long term() {
@@ -110,14 +114,25 @@ final class Inquiry implements AutoCloseable {
                 errors.put(config.members().get(peer).toString(), String.valueOf(e.getMessage()));
             }
         }
-        onAnswers(answers, errors.isEmpty() ? "" : " " + errors);
+        Waiver waiver =
+                answers.size() == 1 ? waiverOf(answers.keySet().iterator().next()) : Waiver.NONE;
+        onAnswers(answers, waiver, errors.isEmpty() ? "" : " " + errors);
     }
 
-    private synchronized void onAnswers(Map<Integer, Standing> answers, String errors) {
+    private Waiver waiverOf(int peer) {
+        try {
+            return peers.askWaiver(peer);
+        } catch (IOException _) {
+            return Waiver.NONE;
+        }
+    }
+
+    private synchronized void onAnswers(Map<Integer, Standing> answers, Waiver waiver, String errors) {
         if (closed) {
             return;
         }
         rejoin.onAnswers(answers);
+        rejoin.onWaiver(waiver);
         try {
             if (order.isGiven() && rejoin.waive()) {
                 LOG.warn("{}: at the operator's word, going on with replicas {}", config.name(), answers.keySet());

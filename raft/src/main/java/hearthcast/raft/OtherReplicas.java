@@ -59,9 +59,17 @@ final class OtherReplicas {
     }
 
     Standing askStanding(int peer) throws IOException {
+        return Standing.fromBytes(ask(peer, Kind.STANDING));
+    }
+
+    Waiver askWaiver(int peer) throws IOException {
+        return Waiver.fromBytes(ask(peer, Kind.WAIVER));
+    }
+
+    private byte[] ask(int peer, Kind question) throws IOException {
         try (ReplicaConnection connection = dial(new Socket(), peer)) {
-            connection.send(Kind.STANDING, new byte[0]);
-            return Standing.fromBytes(connection.receiveReply().body());
+            connection.send(question, new byte[0]);
+            return connection.receiveReply().body();
         }
     }
 

@@ -112,6 +112,7 @@ final class PeerServer implements AutoCloseable {
     private void answer(Frame call, int lineage, ReplicaConnection connection) throws IOException {
         switch (call.kind()) {
             case STANDING -> connection.send(Kind.REPLY, supervisor.standing().toBytes());
+            case WAIVER -> connection.send(Kind.REPLY, supervisor.waiver().toBytes());
             case VOTE ->
                 connection.send(
                         Kind.REPLY,

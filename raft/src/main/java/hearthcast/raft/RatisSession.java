@@ -6,6 +6,7 @@ import hearthcast.raft.Requests.Request;
 import hearthcast.raft.SnapshotFile.Head;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -74,9 +75,11 @@ final class RatisSession {
     private final AtomicReference<@Nullable Throwable> diskFault = new AtomicReference<>();
     private volatile @Nullable RuntimeException failure;
     private volatile TermIndex floor;
+    private volatile TermIndex acknowledged = Standing.NOTHING;
     private volatile long followerHeardNs = System.nanoTime();
     private volatile OptionalInt snapshotSource = OptionalInt.empty();
     private volatile boolean closing;
+    private boolean started;
     private long purgedIndex;
     private long purgeStride;
 
@@ -120,6 +123,7 @@ final class RatisSession {
     void start() throws IOException {
         try {
             server.start();
+            started = true;
         } catch (RuntimeException e) {
             throw new IOException(e);
         }
@@ -276,6 +280,13 @@ final class RatisSession {
         return new Standing(term(), last == null ? snapshot : last, snapshot.getIndex(), lineage, lost, share);
     }
 
+    /** Call once it is closed. What it has committed as leader needed its own disk too. */
+    Promised promised() {
+        TermIndex committed =
+                started && commitIndex() > applied().getIndex() ? TermIndex.valueOf(term(), commitIndex()) : applied();
+        return new Promised(lineage, term(), Collections.max(List.of(floor, acknowledged, committed)));
+    }
+
     void lowerFloor(TermIndex lower) {
         floor = lower;
     }
@@ -324,6 +335,15 @@ final class RatisSession {
             }
             if (!vouchFor(reply.getMatchIndex())) {
                 throw new IOException("entry " + reply.getMatchIndex() + " cannot be marked");
+            }
+            if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                TermIndex last = request.getEntriesCount() == 0
+                        ? TermIndex.valueOf(request.getPreviousLog())
+                        : TermIndex.valueOf(request.getEntriesList().getLast());
+                acknowledged = Collections.max(List.of(acknowledged, last));
+            }
+            if (closing) { // What it has promised may have been noted already.
+                throw new IOException("closing");
             }
             return reply;
         });

@@ -1,7 +1,7 @@
 package hearthcast.raft;
 
 import hearthcast.common.process.Health;
-import java.util.Collections;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a starting replica may have promised before, from the other two.
@@ -29,7 +30,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * from chasing a busy leader, and lowers it when a peer drops a tail that was never committed. The argument holds while
  * only one replica at a time has lost data. Where two know that they have, only the operator can let them go on.
  *
- * <p>That word moves the term far ahead, past any that only the lost disks saw. Since terms travel with every vote, it
+ * <p>A process that starts over after a fault of its disk still knows what it has {@link Promised}. That stands in for one peer.
+ *
+ * <p>The operator's word moves the term far ahead, past any that only the lost disks saw. Since terms travel with every vote, it
  * also tells whichever replica leads next that entries may be gone; see {@link Health#recoveries}.
  */
 final class Rejoin {
@@ -38,6 +41,10 @@ final class Rejoin {
     private final Map<Integer, TermIndex> lowest = new HashMap<>();
     private final Map<Integer, Standing> heard = new HashMap<>();
     private Map<Integer, Standing> latest = Map.of();
+    private final long ownWait = new SecureRandom().nextLong() | 1;
+    private long peersWait;
+    private long releasedWait;
+    private @Nullable TermIndex remembered;
     private long term;
     private boolean waived;
 
@@ -47,9 +54,17 @@ final class Rejoin {
         term = own.term();
     }
 
+    void remember(Promised promised) {
+        if (own.hasSnapshot() && own.lineage() == promised.lineage()) {
+            remembered = promised.floor();
+            term = Math.max(term, promised.term());
+        }
+    }
+
     /** Takes the answers of those peers that could be reached just now. */
     void onAnswers(Map<Integer, Standing> answers) {
         latest = answers;
+        peersWait = 0;
         heard.putAll(answers);
         answers.forEach((peer, standing) -> {
             term = Math.max(term, standing.term());
@@ -66,13 +81,32 @@ final class Rejoin {
         if (latest.isEmpty()) {
             return false;
         }
+        makeDo((term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY);
+        releasedWait = peersWait;
+        return true;
+    }
+
+    Waiver waiver() {
+        return new Waiver(ownWait, releasedWait, term);
+    }
+
+    /** From the only peer among the latest answers. */
+    void onWaiver(Waiver theirs) {
+        if (lineages(Stream.concat(Stream.of(own), latest.values().stream())).size() < 2) {
+            peersWait = theirs.ownWait();
+            if (theirs.releasedWait() == ownWait && !waived) {
+                makeDo(Math.max(term, theirs.term()));
+            }
+        }
+    }
+
+    private void makeDo(long inTerm) {
         for (int peer : peers) {
             Standing standing = latest.get(peer);
             lower(peer, standing == null ? Standing.NOTHING : standing.last());
         }
-        term = (term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY;
+        term = inTerm;
         waived = true;
-        return true;
     }
 
     /**
@@ -93,9 +127,12 @@ final class Rejoin {
         return OptionalInt.of(agreed);
     }
 
-    /** Empty until the replica may take part. */
+    /** Empty until the replica may take part. Of both peers and its memory, any two cover every promise. */
     Optional<TermIndex> floor() {
-        return lowest.size() == peers.size() ? Optional.of(Collections.max(lowest.values())) : Optional.empty();
+        return Stream.concat(lowest.values().stream(), Stream.ofNullable(remembered))
+                .sorted()
+                .skip(peers.size() - 1L)
+                .findFirst();
     }
 
     long term() {

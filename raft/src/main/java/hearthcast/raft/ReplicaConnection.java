@@ -52,7 +52,9 @@ final class ReplicaConnection implements AutoCloseable {
         SNAPSHOT,
         REPLY,
         /** In place of a reply, with the reason. */
-        REFUSAL
+        REFUSAL,
+        /** Asks for a {@link Waiver}. Releases up to 0.5.0 hang up. */
+        WAIVER
     }
 
     record Frame(Kind kind, byte[] body) {

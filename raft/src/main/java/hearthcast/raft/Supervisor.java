@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The thread that takes a replica through its life: repair the disk, hear from both peers, fetch a snapshot if need be,
  * and run a {@link RatisSession}. Only this thread changes the directory while no session runs. After a disk fault it waits
- * for room and starts over as if the process had restarted.
+ * for room and starts over as if the process had restarted, except that it knows what it has {@link Promised}.
  */
 final class Supervisor {
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
@@ -54,6 +54,7 @@ final class Supervisor {
     private volatile boolean loading;
     private volatile Founding founding = Founding.NONE;
     private Head snapshot = Head.NONE;
+    private @Nullable Promised promised;
 
     Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir) {
         this.config = config;
@@ -106,6 +107,11 @@ final class Supervisor {
     Standing standing() throws IOException {
         Standing resting = atRest;
         return resting != null ? resting : session().standing(lost, founding.share());
+    }
+
+    Waiver waiver() {
+        Inquiry asking = inquiry;
+        return asking == null ? Waiver.NONE : asking.waiver();
     }
 
     InputStream openSnapshot() throws IOException {
@@ -175,7 +181,11 @@ final class Supervisor {
     /** Ends only by an exception. */
     private void takePart() throws IOException, InterruptedException {
         Standing own = inspect();
-        try (Inquiry asking = new Inquiry(config, peers, own)) {
+        Rejoin rejoin = new Rejoin(peers.indexes(), own);
+        if (promised != null) {
+            rejoin.remember(promised);
+        }
+        try (Inquiry asking = new Inquiry(config, peers, rejoin)) {
             loading = false;
             inquiry = asking;
             while (founding.isOpen(snapshot)) {
@@ -295,7 +305,12 @@ final class Supervisor {
         } finally {
             session = null;
             asking.onProgress(false);
-            current.close();
+            try {
+                current.close();
+            } finally {
+                Promised latest = new Promised(current.lineage(), term, Standing.NOTHING).and(current.promised());
+                promised = promised == null ? latest : promised.and(latest);
+            }
         }
     }
 

@@ -46,6 +46,11 @@ class FailedTruncationTest {
             } finally {
                 session.close();
             }
+            assertThat(session.promised())
+                    .isEqualTo(new Promised(
+                            head.lineage(),
+                            100,
+                            TermIndex.valueOf(100, head.last().getIndex() + 1)));
         }
     }
 

@@ -7,6 +7,7 @@ import hearthcast.common.process.Health.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -209,6 +210,47 @@ class LostDiskTest {
         group.start(first);
         group.awaitDetail(first, Group.RECOVER);
         assertThat(group.replica(first).health().state()).isEqualTo(State.WAITING);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void oneWordReleasesBothSurvivorsOfAPowerCutButNotTheirNextStart() throws Exception {
+        group.stop(0, 1, 2);
+        group.start(first, second);
+        group.awaitDetail(first, "replica " + leader + " does not answer");
+        group.awaitDetail(second, "replica " + leader + " does not answer");
+
+        Replica.recover(group.dir(first));
+        group.commit(5);
+        group.awaitAgreement(first, second);
+        assertThat(group.replica(second).health().recoveries()).isOne();
+
+        group.stop(second);
+        group.start(second);
+        group.awaitDetail(second, Group.RECOVER);
+        assertRefusesVote(second, first, "not taking part");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(booleans = {false, true})
+    void replicaWhoseDiskWorksAgainRejoinsWithTheThirdDown(boolean leads) throws Exception {
+        int faulty = leads ? leader : first;
+        group.stop(second);
+        Path mark = group.dir(faulty).resolve("acknowledged");
+        Path aside = Files.move(mark, root.resolve("aside"));
+        Files.createDirectory(mark);
+        Await.until(group::toString, () -> {
+            var _ = group.replica(leader).submit(IdList.command(1_000, 100));
+            var _ = group.replica(first).submit(IdList.command(1_000, 100));
+            return group.replica(faulty).health().detail().contains("carries on by itself");
+        });
+
+        Files.move(aside, mark, StandardCopyOption.REPLACE_EXISTING);
+
+        group.commit(5);
+        group.awaitAgreement(leader, first);
+        assertThat(group.replica(faulty).health().recoveries()).isZero();
     }
 
     @Test

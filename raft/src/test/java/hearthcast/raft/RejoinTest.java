@@ -36,6 +36,17 @@ class RejoinTest {
     }
 
     @Test
+    void whatTheProcessRemembersStandsInForOnePeerThoughItsDiskIsOlder() {
+        whole.remember(new Promised(7, 9, TermIndex.valueOf(3, 90)));
+        assertThat(whole.floor()).isEmpty();
+
+        whole.onAnswers(Map.of(1, sound(3, 3, 80)));
+
+        assertThat(whole.floor()).contains(TermIndex.valueOf(3, 90));
+        assertThat(whole.term()).isEqualTo(9);
+    }
+
+    @Test
     void peerThatLosesItsDiskDoesNotLowerTheFloor() {
         whole.onAnswers(Map.of(1, sound(3, 3, 90), 2, sound(3, 3, 80)));
 
