@@ -99,6 +99,15 @@ public final class ClusterDir {
         }
     }
 
+    /** The same for the token in {@code join.json}. */
+    public String enrolmentTokenNow() {
+        try {
+            return JoinFile.readUnchecked(joinFile()).enrolmentToken();
+        } catch (BadInput _) {
+            return join.enrolmentToken();
+        }
+    }
+
     public Path specFile() {
         return path.resolve(SPEC);
     }

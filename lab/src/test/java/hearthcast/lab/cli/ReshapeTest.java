@@ -11,6 +11,7 @@ import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
@@ -22,7 +23,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -227,6 +230,35 @@ class ReshapeTest {
                                     .sum("directory_needs_restart")
                             == 1);
         }
+    }
+
+    @Test
+    void controlNeedsARestartForAnotherPortForHomes() throws Exception {
+        Server moved = dir.spec().controls().getFirst();
+        int port = TestCluster.builder().build().controls().getFirst().port();
+        List<Server> controls = new ArrayList<>(dir.spec().controls());
+        controls.set(
+                0,
+                new Server(
+                        Role.CONTROL,
+                        "",
+                        0,
+                        moved.host(),
+                        port,
+                        moved.adminPort(),
+                        moved.metricsPort(),
+                        moved.raftPort()));
+        ClusterSpec was = dir.spec();
+
+        long version = cluster.control()
+                .apply(new ClusterSpec(was.capBytesPerS(), was.regions(), was.origins(), was.ledgers(), controls));
+
+        TestCluster.eventually(
+                "only that replica is named",
+                () -> cluster.control()
+                        .awaitRollout(version, Duration.ZERO)
+                        .lagging()
+                        .equals(Map.of(controls.getFirst(), "needs a restart, with the new cluster.toml")));
     }
 
     @Test

@@ -8,6 +8,7 @@ import hearthcast.daemon.cli.Options;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.ControlServer;
+import hearthcast.server.control.Rollout;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
@@ -64,7 +65,21 @@ public final class ControlCommand extends ReplicaCommand {
                 throw new BadInput("control had resumed already, under a cap of " + Mbps.format(cap)
                         + " Mbps; change that with `set --cap-mbps`");
             }
-            return spread(control, version, "Control has resumed, under a cap of " + Mbps.format(cap) + " Mbps.");
+            String next = control.listing()
+                            .settings()
+                            .spec()
+                            .servers()
+                            .equals(cluster.spec().servers())
+                    ? ""
+                    : " Now run `hearthcast apply`, since cluster.toml has other servers.";
+            return spread(
+                    control, version, "Control has resumed, under a cap of " + Mbps.format(cap) + " Mbps." + next);
+        }
+
+        /** On new hosts, the directory lists the old ones until {@code apply}. */
+        @Override
+        boolean expects(String fault) {
+            return fault.equals(Rollout.NEEDS_RESTART);
         }
     }
 

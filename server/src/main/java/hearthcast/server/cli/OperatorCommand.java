@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
@@ -41,6 +43,11 @@ abstract class OperatorCommand implements Callable<Integer> {
 
     /** Whether it fails if this server is silent, since that may only be cut off, and serving without the change. */
     boolean needs(Server silent) {
+        return false;
+    }
+
+    /** Whether a server's fault is for a later step to mend. */
+    boolean expects(String fault) {
         return false;
     }
 
@@ -109,9 +116,10 @@ abstract class OperatorCommand implements Callable<Integer> {
     private int confirm(ControlClient control, long version) throws IOException {
         Rollout rollout = control.awaitRollout(version, SPREAD_LIMIT);
         confirmedVersion = version;
-        rollout.lagging()
-                .forEach((server, why) ->
-                        warn("the change is stored, but not in force on " + server.name() + ", which " + why));
+        Map<Server, String> lagging = new LinkedHashMap<>(rollout.lagging());
+        lagging.values().removeIf(this::expects);
+        lagging.forEach(
+                (server, why) -> warn("the change is stored, but not in force on " + server.name() + ", which " + why));
         if (!rollout.silent().isEmpty()) {
             warn("the change is stored, but not in force on these servers until they answer again: "
                     + names(rollout.silent()));
@@ -122,7 +130,7 @@ abstract class OperatorCommand implements Callable<Integer> {
         if (mayBeServing && command.findOption("--allow-silent") != null) {
             warn("if they are known to be down, --allow-silent lets this command pass without them");
         }
-        return rollout.lagging().isEmpty() && !mayBeServing ? DONE : INCOMPLETE;
+        return lagging.isEmpty() && !mayBeServing ? DONE : INCOMPLETE;
     }
 
     static String names(List<Server> servers) {

@@ -22,7 +22,7 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
-import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Restarts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -124,7 +124,7 @@ public final class ControlServer implements AutoCloseable {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
         ControlServer server =
                 Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers));
-        server.serve();
+        server.serve(me);
         server.signer.start();
         server.reconciler.start();
         return server;
@@ -142,7 +142,7 @@ public final class ControlServer implements AutoCloseable {
         resources.close();
     }
 
-    private void serve() {
+    private void serve(Server me) {
         admin.watch(replica::health);
         admin.health("names", () -> {
             Listing now = listing;
@@ -162,17 +162,7 @@ public final class ControlServer implements AutoCloseable {
             Listing now = listing;
             return now == null ? 0 : (double) now.version();
         });
-        ClusterSpec started = cluster.spec();
-        admin.metrics().gauge(DirectorySync.NEEDS_RESTART, "1 if its group's addresses are not as listed.", () -> {
-            Listing now = listing;
-            return now != null
-                            && Replicas.havePeersMoved(
-                                    started.controls().getFirst(),
-                                    started,
-                                    now.settings().spec())
-                    ? 1
-                    : 0;
-        });
+        Restarts.reportTo(admin.metrics(), me, cluster.spec(), () -> listing);
         admin.metrics().gauge("control_titles", "Titles published.", () -> {
             Listing now = listing;
             return now == null ? 0 : now.titles().size();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
@@ -81,13 +82,13 @@ final class ControlState implements StateMachine {
     static ControlState fromBackup(Image backup) {
         ControlState state = new ControlState(() -> {});
         state.backup = backup;
-        state.losses = backup.losses.orElse(Losses.NONE).setBack(0, backup.nextTitle);
+        state.losses = backup.losses.orElse(Losses.NONE).setBack(0, backup.nextTitle, false);
         return state;
     }
 
     /** Call on the apply thread, once there is a view. */
     Image toBackup(long nowMs) {
-        return image(Objects.requireNonNull(view), nowMs).with(List.of(), losses.setBack(0, 0));
+        return image(Objects.requireNonNull(view), nowMs).with(List.of(), losses.setBack(0, 0, false));
     }
 
     /** What a backup or {@code recover} has left, until control has resumed from it. */
@@ -214,6 +215,7 @@ final class ControlState implements StateMachine {
             if (isGuarded) {
                 new Preconditions(settings, titles, enrolled, losses).check(entry.command(), version);
             }
+            AdmissionKeys keysBefore = settings.keys();
             long value = 0;
             switch (entry.command()) {
                 case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
@@ -251,7 +253,7 @@ final class ControlState implements StateMachine {
                             Gaps.settlingCap(settings, SettingsRules.apply(settings, command, version), command),
                             losses.unheard().isEmpty() ? Set.of() : Gaps.setBy(command));
             }
-            losses = losses.noting(entry.command(), settings, version);
+            losses = losses.noting(entry.command(), settings, version).notingToken(keysBefore, settings.keys());
             if (new View(oldVersion, settings, titles.pages()).equals(old)) {
                 return new Outcome(entry.request(), oldVersion, value, "");
             }
@@ -273,7 +275,9 @@ final class ControlState implements StateMachine {
             backup = image(now, Math.max(1, nowMs));
             view = null;
         }
-        losses = losses.setBack(recoveries, now == null ? losses.nextTitle() : titles.nextId());
+        losses = now == null
+                ? losses.setBack(recoveries, losses.nextTitle(), losses.keptLog())
+                : losses.setBack(recoveries, titles.nextId(), true);
     }
 
     /** The servers' settings replace the backup's. The catalogue goes back, but cannot bring back what was deleted. */

@@ -1,5 +1,8 @@
 package hearthcast.server.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
@@ -17,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What control keeps to itself about the changes that it has lost, to a restore or to {@code recover}.
@@ -25,9 +29,21 @@ import java.util.stream.IntStream;
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
  * @param changedIn the version in which each fallback, ladder, edition, purge, drain, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
+ * @param replacedTokens the hashes of the enrolment tokens that it has seen replaced, which a stale {@code join.json} may still have
+ * @param keptLog whether it was last set back by {@code recover}, and not to a backup
  */
-record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, Long> changedIn) {
-    static final Losses NONE = new Losses(0, 0, List.of(), Map.of());
+record Losses(
+        long recoveries,
+        int nextTitle,
+        List<Server> unheard,
+        Map<String, Long> changedIn,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> replacedTokens,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean keptLog) {
+    static final Losses NONE = new Losses(0, 0, List.of(), Map.of(), List.of(), false);
 
     private static final String THEFT = "theft";
 
@@ -36,12 +52,22 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
         changedIn = unheard.isEmpty() ? Map.of() : Map.copyOf(changedIn);
     }
 
-    Losses setBack(long count, int title) {
-        return new Losses(count, title, unheard, changedIn);
+    Losses setBack(long count, int title, boolean keepsLog) {
+        return new Losses(count, title, unheard, changedIn, replacedTokens, keepsLog);
     }
 
     Losses withUnheard(List<Server> servers) {
-        return new Losses(recoveries, nextTitle, servers, changedIn);
+        return new Losses(recoveries, nextTitle, servers, changedIn, replacedTokens, keptLog);
+    }
+
+    Losses notingToken(AdmissionKeys before, AdmissionKeys after) {
+        String hash = before.enrolmentTokenHash();
+        if (hash.equals(after.enrolmentTokenHash())) {
+            return this;
+        }
+        List<String> replaced =
+                Stream.concat(replacedTokens.stream(), Stream.of(hash)).toList();
+        return new Losses(recoveries, nextTitle, unheard, changedIn, replaced, keptLog);
     }
 
     Losses noting(Command command, ServerSettings settings, long version) {
@@ -69,7 +95,7 @@ record Losses(long recoveries, int nextTitle, List<Server> unheard, Map<String, 
         }
         Map<String, Long> noted = new HashMap<>(changedIn);
         changed.forEach(what -> noted.put(what, version));
-        return new Losses(recoveries, nextTitle, unheard, noted);
+        return new Losses(recoveries, nextTitle, unheard, noted, replacedTokens, keptLog);
     }
 
     /** What is left of a server's word once later changes are spared. */

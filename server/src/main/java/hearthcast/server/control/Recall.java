@@ -13,6 +13,7 @@ import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
@@ -48,7 +49,6 @@ final class Recall implements AutoCloseable {
     private static final int TITLES_PER_COMMAND = 100;
 
     private final ClusterDir cluster;
-    private final String token;
     private final ControlLog log;
     private final AdminClient client;
     private final DirectoryFetcher fetcher;
@@ -61,7 +61,6 @@ final class Recall implements AutoCloseable {
     Recall(ClusterDir cluster, ControlLog log) {
         this.cluster = cluster;
         this.configured = cluster.spec();
-        this.token = cluster.join().enrolmentToken();
         this.log = log;
         client = AdminClient.server(cluster);
         fetcher = new DirectoryFetcher(client, cluster.trust());
@@ -127,7 +126,8 @@ final class Recall implements AutoCloseable {
                     status -> status.sum(Rollout.VERSION) >= (double) ours.version()
                             && status.sum(DirectorySync.SECOND_HAND) == 0);
             boolean isBlind = newest == null || 2 * count(witnesses) <= count(awaited);
-            settings = withLaterToken(settings, heard, !isBlind);
+            settings = withLaterToken(
+                    settings, heard, ours, !isBlind || log.state().losses().keptLog());
             Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), isBlind, new SecureRandom());
             long version = skips.version(heard);
             log.commit(
@@ -157,8 +157,14 @@ final class Recall implements AutoCloseable {
     }
 
     /** {@code join.json} may be all that is left of a change of the enrolment token. */
-    private ServerSettings withLaterToken(ServerSettings settings, long version, boolean isVouchedFor) {
-        String hash = EnrolmentToken.laterHash(token, settings.keys().enrolmentTokenHash(), version, isVouchedFor);
+    private ServerSettings withLaterToken(
+            ServerSettings settings, long version, ControlState.View ours, boolean isVouchedFor) {
+        String token = cluster.enrolmentTokenNow();
+        String inFile = Sha256.ofToken(token);
+        boolean isNoNews = inFile.equals(ours.settings().keys().enrolmentTokenHash())
+                || log.state().losses().replacedTokens().contains(inFile);
+        String hash = EnrolmentToken.laterHash(
+                token, settings.keys().enrolmentTokenHash(), version, isVouchedFor || isNoNews);
         return SettingsRules.apply(settings, new Command.SetEnrolmentToken(hash), version);
     }
 
@@ -230,7 +236,7 @@ final class Recall implements AutoCloseable {
                 // One server's disk may be old too, so it cannot end a doubt about the token.
                 boolean isTokenKnown =
                         !now.settings().keys().enrolmentTokenHash().equals(EnrolmentToken.NONE);
-                ServerSettings told = withLaterToken(theirs.settings(), theirs.version(), isTokenKnown);
+                ServerSettings told = withLaterToken(theirs.settings(), theirs.version(), now, isTokenKnown);
                 log.commit(
                         ControlEntry.REPEATABLE,
                         log.state().losses().unheard().isEmpty()

@@ -7,6 +7,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Pause;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Restarts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param silent servers that do not answer, and so may be down or only cut off
  */
 public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent) {
+    /** The fault of a server that has the version, but other addresses. */
+    public static final String NEEDS_RESTART = "needs a restart, with the new cluster.toml";
+
     static final String VERSION = "directory_version";
 
     /** An origin's version, counting only those whose purges have left its disk. */
@@ -91,6 +95,6 @@ public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent)
         if (status.has(SWEPT_VERSION) && status.sum(SWEPT_VERSION) < (double) version) {
             return "is still deleting purged titles";
         }
-        return status.sum(DirectorySync.NEEDS_RESTART) > 0 ? "needs a restart, with the new cluster.toml" : null;
+        return status.sum(Restarts.NEEDED) > 0 ? NEEDS_RESTART : null;
     }
 }

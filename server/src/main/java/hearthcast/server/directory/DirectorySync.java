@@ -66,9 +66,6 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** The operator's word that a version is the newest, in place of control's. The answer is whether the server has it. */
     public static final String WAIVE = "/directory/waive";
 
-    /** A gauge: the directory lists the server with other addresses or shards than it has, or not at all. */
-    public static final String NEEDS_RESTART = "directory_needs_restart";
-
     /** A gauge: the version that the server would start from after a crash. */
     public static final String STORED_VERSION = "directory_stored_version";
 
@@ -355,11 +352,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         reportTo(admin.metrics());
         admin.metrics().gauge(STORED_VERSION, "The version of the directory on disk.", () -> (double) settledVersion());
         admin.metrics().gauge("directory_controls_answering", "Control replicas in reach.", answeringControls::size);
-        admin.metrics()
-                .gauge(
-                        NEEDS_RESTART,
-                        "1 if its addresses, ports or shards are not as listed.",
-                        () -> needsRestart() ? 1 : 0);
+        Restarts.reportTo(admin.metrics(), me, configured, this::current);
         admin.metrics()
                 .gauge(
                         SECOND_HAND,
@@ -570,22 +563,6 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                 LOG.debug("{} did not take {}: {}", control.name(), pathAndQuery, e.getMessage());
             }
         }
-    }
-
-    private boolean needsRestart() {
-        Listing now = current();
-        return now != null
-                && listedAs(now)
-                        .filter(listed -> now.settings().spec().ports(listed).equals(configured.ports(me))
-                                && listed.region().equals(me.region())
-                                && now.settings().spec().regionNames().indexOf(me.region())
-                                        == configured.regionNames().indexOf(me.region())
-                                && listed.hosts().equals(me.hosts())
-                                && listed.bind().equals(me.bind())
-                                && !(me.role().isReplicated()
-                                        && Replicas.havePeersMoved(
-                                                me, configured, now.settings().spec())))
-                        .isEmpty();
     }
 
     private void markShareSure() {

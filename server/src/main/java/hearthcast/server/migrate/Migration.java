@@ -98,16 +98,17 @@ public record Migration(ClusterDir cluster, boolean acceptsReplays, Consumer<Str
         return new OldArchives(cluster, KEPT, acceptsReplays, report);
     }
 
-    /** Its folders here are then only what {@code init} made, to be copied to the hosts. */
+    /** Its folders here that are not migrated are then only what {@code init} made, to be copied to the hosts. */
     private boolean runsElsewhere(List<Server> group) throws IOException {
         if (!Replicas.isAnyRunning(cluster, group)) {
             return false;
         }
         for (Server replica : group) {
             Path dir = Replicas.dir(cluster.dataDir(replica));
-            if (new StoppedReplica(dir, ReplicaFolder.seatOf(cluster, replica))
-                    .history()
-                    .hasRun()) {
+            if (ReplicaFolder.isPending(cluster.dataDir(replica))
+                    && new StoppedReplica(dir, ReplicaFolder.seatOf(cluster, replica))
+                            .history()
+                            .hasRun()) {
                 throw new BadInput(
                         "a replica of " + Replicas.group(replica) + " is running; stop all three before migrating");
             }

@@ -775,6 +775,42 @@ class RecallTest {
     }
 
     @Test
+    void anEarlierReleasesTokenInAStaleJoinFileCastsNoDoubtOnItsSuccessor() throws Exception {
+        control.setEnrolmentToken("unstamped");
+        cluster.dir()
+                .join()
+                .with(cluster.dir().spec(), "unstamped")
+                .write(cluster.dir().joinFile());
+        control.setEnrolmentToken("later");
+        ControlBackup.save(control, backup);
+        cluster.restoreControl(backup);
+
+        control.resume(STATED_CAP);
+
+        assertThat(control.listing().settings().keys().enrolmentTokenHash()).isEqualTo(Sha256.ofToken("later"));
+    }
+
+    @Test
+    void recoverKeepsTheTokenThoughJoinFileIsStaleAndEveryServerSilent() throws Exception {
+        String hash = control.listing().settings().keys().enrolmentTokenHash();
+        cluster.dir()
+                .join()
+                .with(cluster.dir().spec(), "unstamped")
+                .write(cluster.dir().joinFile());
+        cluster.stopControl();
+        List<Server> controls = cluster.dir().spec().controls();
+        cluster.startControl(0);
+        cluster.startControl(1);
+        awaitProblem(controls.get(0), "replica 2 does not answer");
+        awaitProblem(controls.get(1), "replica 2 does not answer");
+
+        Replica.recover(Replicas.dir(cluster.dir().dataDir(controls.get(0))));
+        control.resume(STATED_CAP);
+
+        assertThat(control.listing().settings().keys().enrolmentTokenHash()).isEqualTo(hash);
+    }
+
+    @Test
     void aServerThatWasRemovedAfterTheBackupIsNotAwaited() throws Exception {
         ControlBackup.save(control, backup);
         String toml = ClusterFile.write(cluster.dir().spec());

@@ -125,11 +125,14 @@ public final class TestCluster implements AutoCloseable {
     public void startControl() throws IOException {
         for (Server server : dir.spec().controls()) {
             if (!replicas.containsKey(server.index())) {
-                replicas.put(
-                        server.index(),
-                        ControlServer.start(ClusterDir.open(dir.path()), server.index(), dir.dataDir(server)));
+                startControl(server.index());
             }
         }
+    }
+
+    public void startControl(int index) throws IOException {
+        Path data = dir.dataDir(dir.spec().controls().get(index));
+        replicas.put(index, ControlServer.start(ClusterDir.open(dir.path()), index, data));
     }
 
     public void stopControl(int index) {

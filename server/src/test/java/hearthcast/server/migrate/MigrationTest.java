@@ -177,6 +177,20 @@ class MigrationTest {
     }
 
     @Test
+    void itIsAlsoPassedOverBesideAReplicaThatHasBeenMigratedHere() throws IOException {
+        migration.ofFolder();
+        for (int index = 1; index < 3; index++) {
+            DurableFiles.deleteTree(replica(index));
+            Files.move(beside(index, Migration.KEPT), replica(index));
+            DurableFiles.deleteTree(replica(index).resolve("log"));
+        }
+
+        try (AdminServer _ = AdminServer.start(dir, ledger(0))) {
+            assertThat(migration.ofFolder()).isFalse();
+        }
+    }
+
+    @Test
     void aHostThatWaitsInVainChangesNothingAndSaysForWhom() {
         assertThatThrownBy(() -> migration.ofReplica(ledger(0), dir.dataDir(ledger(0)), Duration.ZERO))
                 .hasMessageContainingAll("ledger-1", "at the same time");
