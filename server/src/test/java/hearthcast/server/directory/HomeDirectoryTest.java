@@ -392,7 +392,7 @@ class HomeDirectoryTest {
     }
 
     private void offer(Listing listing, Listing titles) {
-        new StandIn(listing, titles, DirectoryOffer.MAX_POLL_MS, rotations, 0, calendarMs)
+        new ScriptedScheduler(listing, titles, DirectoryOffer.MAX_POLL_MS, rotations, 0, calendarMs)
                 .serve(source, polls::incrementAndGet);
     }
 

@@ -199,7 +199,7 @@ class HomeSourcesTest {
     }
 
     private static void offer(Listener port, Listing listing, long uncheckedMs, CompletableFuture<Void> mayAnswer) {
-        new StandIn(listing, listing, 500, List.of(), uncheckedMs, 0).serve(port, mayAnswer::join);
+        new ScriptedScheduler(listing, listing, 500, List.of(), uncheckedMs, 0).serve(port, mayAnswer::join);
     }
 
     private Listing signed(ClusterSpec servers, long version, String name) {

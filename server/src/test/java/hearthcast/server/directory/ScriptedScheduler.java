@@ -12,7 +12,7 @@ import hearthcast.daemon.admin.Listener;
 import java.util.List;
 
 /** A scheduler that offers homes whatever the test gives it: the root of one listing, and perhaps the titles of another. */
-record StandIn(
+record ScriptedScheduler(
         Listing signed, Listing titles, long pollAfterMs, List<Rotation> rotations, long uncheckedMs, long calendarMs) {
     void serve(Listener port, Runnable onPoll) {
         ExcerptSource source = new ExcerptSource(titles, null);
