@@ -30,10 +30,9 @@ final class LiveMpd {
     record Period(Element element, long startMs) {
         /** How far all its representations go that are running, on the MPD's timeline. */
         long endMs() {
-            long lastMs = templates().mapToLong(one -> endMs(one, 0)).max().orElse(0);
+            long lastMs = played().mapToLong(one -> endMs(one, 0)).max().orElse(0);
             return startMs
-                    + templates()
-                            .filter(one -> endMs(one, LAG_SEGMENTS) >= lastMs)
+                    + played().filter(one -> endMs(one, LAG_SEGMENTS) >= lastMs)
                             .mapToLong(one -> endMs(one, 0))
                             .min()
                             .orElse(0);
@@ -41,8 +40,7 @@ final class LiveMpd {
 
         /** The most that its last segments last. */
         long segmentMs() {
-            return templates()
-                    .mapToLong(one -> endMs(one, 1) - endMs(one, 0))
+            return played().mapToLong(one -> endMs(one, 1) - endMs(one, 0))
                     .max()
                     .orElse(0);
         }
@@ -52,6 +50,18 @@ final class LiveMpd {
             long end = number(run, "t") + (number(run, "r") + 1 + moreSegments) * number(run, "d");
             return Math.round(
                     (double) (end - number(template, OFFSET)) * 1000 / (double) number(template, "timescale"));
+        }
+
+        /** Those of sound and pictures, if it says which they are. Subtitles and thumbnails may come minutes apart. */
+        private Stream<Element> played() {
+            return templates().anyMatch(Period::isPlayed) ? templates().filter(Period::isPlayed) : templates();
+        }
+
+        private static boolean isPlayed(Element template) {
+            Element representation = (Element) template.getParentNode();
+            return Stream.of(representation, (Element) representation.getParentNode())
+                    .flatMap(level -> Stream.of(level.getAttribute("contentType"), level.getAttribute("mimeType")))
+                    .anyMatch(type -> type.startsWith("video") || type.startsWith("audio"));
         }
 
         private Stream<Element> templates() {

@@ -23,6 +23,9 @@ final class Standstill {
     private static final String DEEP = "PT86400S";
     private static final long LONGEST_CATCH_UP_MS = 30_000;
 
+    /** A watcher's reloads may be refused or held up for a while, or slowed to one a minute in a hidden tab. */
+    private static final long LONGEST_AWAY_MS = 90_000;
+
     private String text = "";
     private long movedMs;
     private boolean isStill;
@@ -57,6 +60,9 @@ final class Standstill {
         long halfMs = Duration.parse(depth.group()).toMillis() / 2;
         if (!now.equals(text)) {
             sawChange = !text.isEmpty() && nowMs - askedMs < halfMs;
+            // Nobody has the old one, if nobody has been reloading it.
+            isStill &= nowMs - askedMs < LONGEST_AWAY_MS;
+            isLate &= isStill;
             onChange(now, nowMs, halfMs);
         }
         askedMs = nowMs;

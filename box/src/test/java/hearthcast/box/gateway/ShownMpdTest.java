@@ -80,6 +80,31 @@ class ShownMpdTest {
     }
 
     @Test
+    void aViewerWhoReturnsLongAfterAnOutageGetsTheNewestMpdThoughTheChannelLags() {
+        window = " timeShiftBufferDepth=\"PT12S\"";
+        Document last = mpd(new Period(0, 0, 30));
+        textAt(30, last);
+        textAt(40, last);
+        Document lagging = mpd(new Period(0, 0, 280));
+
+        assertThat(textAt(300, lagging)).contains("r=\"139\"");
+    }
+
+    @Test
+    void longThumbnailsDoNotSayWhereAPeriodEnds() {
+        String set = """
+                <AdaptationSet %s><Representation><SegmentTemplate timescale="1">
+                <SegmentTimeline><S t="0" d="%d" r="%d"/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet>""";
+        String sets = set.formatted("contentType='video'", 2, 49) + set.formatted("mimeType='image/jpeg'", 60, 0);
+        LiveMpd mpd = new LiveMpd(
+                "<MPD><Period start='PT0S'>" + sets + "</Period><Period start='PT140S'>" + sets + "</Period></MPD>");
+
+        mpd.markEarlyEnds(false);
+
+        assertThat(mpd.periods().getFirst().element().getAttribute("duration")).isEqualTo("PT99.5S");
+    }
+
+    @Test
     void aPeriodThatGoesOnAfterAnOutageIsSentAsPublished() {
         window = " timeShiftBufferDepth=\"PT12S\"";
         Document last = mpd(new Period(0, 0, 30));
