@@ -14,4 +14,4 @@
 
 **Cost.** An unknown format with text in its header starts one segment later.
 
-**Still open.** Two messages that differ vouch for each other, and a lone one that looks like ciphertext passes: no structure tells those from media.
+**Later.** [Messages that differ no longer vouch for each other](message_looks_like_ciphertext.md).

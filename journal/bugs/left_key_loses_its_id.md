@@ -10,4 +10,5 @@
 
 **Test.** `SourceSecretsTest.aLeftKeyKeepsItsOwnIdButNoSignature` and `aLeftKeyWhoseIdMayBeASignatureIsRefused`, seen to fail first.
 
-**Still open.** An id with both the package's name and its value still goes. A private source's parameters still go by name.
+**Later.** An id with the package's name and value still went, and a private source's went by name alone. Now `KeyParameters` asks the key server without the parameter. It goes if that is denied or gives the same key, or if the package itself is denied without it.
+A short one that the server needs stays, and the rest is refused. `aLeftKeyKeepsAnIdThatThePackageHasTooIfItsServerNeedsIt` and `aKeyServerThatCannotBeAskedLosesOnlyWhatThePackageIsDeniedWithout` were seen to fail first. It costs up to four requests for each such parameter.

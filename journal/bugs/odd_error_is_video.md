@@ -12,4 +12,4 @@
 
 **Cost.** A rendition that mixes containers with files that are encrypted without a tag needs `--any-format`.
 
-**Still open.** Under a key that stays at a key server, a message of whole blocks that looks random passes.
+**Later.** [Sizes tell most messages from ciphertext](message_looks_like_ciphertext.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A private source that repeats a long, harmless parameter needs `--public-urls`.
 
-**Still open.** A value under 8 characters is not searched for, nor one under 12 whose name says nothing, nor a folder that looks like words.
+**Later.** [Short values count too](session_token_reaches_homes.md).

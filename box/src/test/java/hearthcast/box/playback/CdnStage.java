@@ -38,19 +38,20 @@ abstract class CdnStage {
     final List<String> notices = new CopyOnWriteArrayList<>();
     volatile long nowMs = START_MS;
     long endAfterMs = 5000;
+    Input.Keys keys = Input.Keys.OPEN_FILES;
     LiveStream stream;
 
     CdnStage() throws IOException {}
 
     /** Its files keep their paths, so that a test can ask for them by name. */
     void start(String path) throws IOException {
-        start(new Input(List.of(cdn.url(path).toString()), cdn.access(), Input.Flag.PUBLIC_URLS));
+        start(new Input(List.of(cdn.url(path).toString()), cdn.access(), keys, Input.Flag.PUBLIC_URLS));
     }
 
     /** Lets time pass until the source has something to publish. */
     void startWhenReady(String path) throws IOException {
         stream = new LiveStream(
-                new Input(List.of(cdn.url(path).toString()), cdn.access(), Input.Flag.PUBLIC_URLS),
+                new Input(List.of(cdn.url(path).toString()), cdn.access(), keys, Input.Flag.PUBLIC_URLS),
                 endAfterMs,
                 new LiveEnv(() -> Instant.ofEpochMilli(nowMs), Runnable::run),
                 notices::add);

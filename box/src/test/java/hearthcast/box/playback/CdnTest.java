@@ -69,16 +69,18 @@ class CdnTest {
     }
 
     @Test
-    void aKeyFileInThePackageIsCopiedUnlessItRedirectsToAKeyServer() throws Exception {
+    void aKeyFileInThePackageIsCopiedOnlyIfAskedWhereverItRedirects() throws Exception {
         serve(Map.of("/show/v.m3u8", playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"k.key?t=2\"\n", "a.ts?t=1")));
-        publish("/show/v.m3u8");
+        Input input = new Input(
+                List.of(cdn.url("/show/v.m3u8").toString()), cdn.access(), Input.Keys.ALL, Input.Flag.PUBLIC_URLS);
+        new EditionUpload(cluster, (_, _) -> {}).publish(new Edition(input), "show");
         assertThat(cluster.text("show/k.key")).isEqualTo(media("/show/k.key"));
 
         var plain = cdn.script;
         cdn.script = ask -> ask.path().equals("/show/k.key") ? status(302, "Location: /keys/k.key") : plain.apply(ask);
         assertThatThrownBy(() -> publish("/show/v.m3u8"))
                 .isInstanceOf(BadInput.class)
-                .hasMessageContaining("key server");
+                .hasMessageContaining("--copy-keys");
     }
 
     @ParameterizedTest

@@ -39,7 +39,9 @@ class FormatsTest extends PackageStage {
     private static final String SUBTITLES = "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"s.m3u8\"\n";
     private static final String KEYED = "#EXT-X-KEY:METHOD=%s,URI=\"k.key\"\n";
 
-    FormatsTest() throws IOException {}
+    FormatsTest() throws IOException {
+        keys = Input.Keys.ALL;
+    }
 
     @BeforeEach
     void serveTheFolder() throws IOException {
@@ -230,7 +232,7 @@ class FormatsTest extends PackageStage {
                 .isInstanceOf(BadInput.class)
                 .hasMessageContainingAll(name, "--any-format");
         List<String> top = List.of(cdn.url("/top.m3u8").toString());
-        publish(new Edition(new Input(top, cdn.access(), Input.Flag.PUBLIC_URLS, Input.Flag.ANY_FORMAT)));
+        publish(new Edition(new Input(top, cdn.access(), keys, Input.Flag.PUBLIC_URLS, Input.Flag.ANY_FORMAT)));
         assertThat(cluster.text("show/" + name)).isEqualTo("{1}{25}Good day.");
     }
 

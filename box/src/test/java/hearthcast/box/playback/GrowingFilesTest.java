@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.format.Samples;
+import hearthcast.server.publish.Input.Keys;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ class GrowingFilesTest extends CdnStage {
             '',                     3760, 1500
             """)
     void itIsWaitedForWhereverItPauses(String key, int written, int pauseMs) throws Exception {
+        keys = key.equals("k.key") ? Keys.ALL : keys;
         LongFunction<byte[]> whole = n -> key.isEmpty() ? pictures(n) : Samples.encrypted(pictures(n), KEY, n);
         serve(
                 key.isEmpty() ? "" : "#EXT-X-KEY:METHOD=AES-128,URI=\"" + key + "\"\n",

@@ -5,6 +5,7 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
@@ -74,6 +75,7 @@ class LiveAdsTest extends CdnStage {
 
     @Test
     void aKeyThatFailsOnceIsWaitedForThoughAnotherWasLost() throws Exception {
+        keys = Input.Keys.ALL;
         AtomicBoolean hasFailed = new AtomicBoolean();
         Map<Long, String> after = Map.of(502L, key(1), 503L, key(2), 506L, key(3), 507L, key(4));
         cdn.script = ask -> switch (ask.name()) {
@@ -247,6 +249,7 @@ class LiveAdsTest extends CdnStage {
 
     @Test
     void keysThatAreAllOutOfReachAreWaitedFor() throws Exception {
+        keys = Input.Keys.ALL;
         cdn.script = ask -> {
             if (ask.name().endsWith(".key")) {
                 return nowMs > START_MS && nowMs < START_MS + 9000 ? status(503) : ok(media("fifteen bytes.."));
@@ -261,6 +264,7 @@ class LiveAdsTest extends CdnStage {
 
     @Test
     void aMapKeepsItsOwnKeyAfterARestart() throws Exception {
+        keys = Input.Keys.ALL;
         cdn.script = ask -> switch (ask.name()) {
             case "v.m3u8" -> {
                 long zero = nowMs < 1_004_000 ? 0 : 490;
@@ -276,6 +280,7 @@ class LiveAdsTest extends CdnStage {
 
     @Test
     void aSplicedWindowEndsTheKeysOfAFormatThatIsNoLongerUsed() throws Exception {
+        keys = Input.Keys.ALL;
         String drm = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://k\",KEYFORMAT=\"com.apple.streamingkeydelivery\"\n";
         cdn.script = ask -> switch (ask.name()) {
             case "v.m3u8" ->

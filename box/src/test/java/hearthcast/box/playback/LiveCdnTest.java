@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.hls.Piece;
 import hearthcast.server.format.Samples;
+import hearthcast.server.publish.Input;
 import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;
@@ -253,6 +254,7 @@ class LiveCdnTest extends CdnStage {
 
     @Test
     void aLongWindowIsJoinedAtItsEdgeWithWhatItsStartSaid() throws Exception {
+        keys = Input.Keys.ALL;
         String head = """
                 #EXT-X-PROGRAM-DATE-TIME:2026-01-01T01:00:00.000+0100
                 #EXT-X-KEY:METHOD=AES-128,URI="old-1.key"
@@ -319,6 +321,7 @@ class LiveCdnTest extends CdnStage {
 
     @Test
     void oneKeyWhoseTagIsRepeatedCutsNothingOffALongWindow() throws Exception {
+        keys = Input.Keys.ALL;
         String key = "\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k-2.key\",IV=0x";
         cdn.script = ask ->
                 ask.name().equals("v.m3u8") ? ok(window(0, 101, "", n -> "s-" + n + ".ts" + key + n)) : segment(ask);
@@ -329,6 +332,7 @@ class LiveCdnTest extends CdnStage {
 
     @Test
     void aLongWindowBeginsAfterAKeyThatIsGoneAndKeepsAGapForASegmentThatIs() throws Exception {
+        keys = Input.Keys.ALL;
         String head = """
                 #EXT-X-PROGRAM-DATE-TIME:2026-01-01T01:00:00.000+0100
                 #EXT-X-KEY:METHOD=AES-128,URI="old-1.key"
@@ -473,6 +477,7 @@ class LiveCdnTest extends CdnStage {
 
     @Test
     void anErrorTextOfAKeysLengthIsWaitedOut() throws Exception {
+        keys = Input.Keys.ALL;
         byte[] key = "sixteen byte key".getBytes(UTF_8);
         cdn.script = ask -> switch (ask.name()) {
             case "v.m3u8" -> ok(window(0, WINDOW, "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", n -> n + ".ts"));

@@ -10,6 +10,7 @@ import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.Samples;
+import hearthcast.server.publish.Input;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
 import java.nio.charset.StandardCharsets;
@@ -340,6 +341,7 @@ class LiveFieldTest extends CdnStage {
     void undatedRungsStandInOnlyIfTheirTimestampsAgree(int last, int ahead, boolean isEncrypted, boolean linked)
             throws Exception {
         byte[] key = media("fifteen bytes..").getBytes(StandardCharsets.UTF_8);
+        keys = Input.Keys.ALL;
         String tag = isEncrypted ? "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\",IV=0x7\n" : "";
         cdn.script = ask -> switch (ask.name()) {
             case "top.m3u8" -> ok(ladder(ask, "a", "b").body().replaceFirst("9000", "90000"));

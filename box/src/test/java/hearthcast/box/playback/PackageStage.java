@@ -30,11 +30,14 @@ abstract class PackageStage {
     @AutoClose
     final Cdn cdn = new Cdn();
 
+    Input.Keys keys = Input.Keys.OPEN_FILES;
+
     PackageStage() throws IOException {}
 
     /** Its files keep their paths, so that a test can ask for them by name. */
     Edition edition(String path, String... headers) {
-        return new Edition(new Input(List.of(cdn.url(path).toString()), cdn.access(headers), Input.Flag.PUBLIC_URLS));
+        return new Edition(
+                new Input(List.of(cdn.url(path).toString()), cdn.access(headers), keys, Input.Flag.PUBLIC_URLS));
     }
 
     Title publish(Edition edition) throws Exception {

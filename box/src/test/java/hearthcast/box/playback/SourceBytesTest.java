@@ -41,7 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each file of a title has the bytes that its source has, or the package is refused. */
 class SourceBytesTest extends PackageStage {
-    SourceBytesTest() throws IOException {}
+    SourceBytesTest() throws IOException {
+        keys = Input.Keys.ALL;
+    }
 
     @Test
     void rangedFilesThatDifferOnlyInTheirQueriesKeepTheirOwnBytes() throws Exception {
@@ -551,6 +553,7 @@ class SourceBytesTest extends PackageStage {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aPackageThatIsEncryptedAnewAfterItsPlaylistWasReadIsRefused(boolean isLocal) throws Exception {
+        keys = Input.Keys.OPEN_FILES;
         AtomicInteger key = new AtomicInteger(1);
         Supplier<String> list =
                 () -> playlist("#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/" + key + "\"\n", "a.ts");
@@ -580,6 +583,7 @@ class SourceBytesTest extends PackageStage {
     @ParameterizedTest
     @ValueSource(strings = {"", "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/1\"\n"})
     void aSourceWithoutVersionsThatChangesBetweenTwoSegmentsIsRefused(String key) {
+        keys = Input.Keys.OPEN_FILES;
         cdn.script = ask -> ok(
                 ask.name().equals("v.m3u8")
                         ? playlist(key, "a.ts", "b.ts")

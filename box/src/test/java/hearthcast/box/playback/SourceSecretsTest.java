@@ -307,11 +307,14 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
-    void aPublicSourcesOpenKeyFileIsCopied() throws Exception {
-        serve(playlist(key("k.key"), "a.ts"));
-        publish(edition("/film/v.m3u8"));
+    void soIsAPublicOnesSinceItsSourceMayAdmitThePublisherByItsAddress() throws Exception {
+        for (String uri : List.of("k.key", "data:;base64," + Base64.getEncoder().encodeToString(KEY.getBytes(UTF_8)))) {
+            serve(playlist(key(uri), "a.ts"));
 
-        assertThat(keys()).containsExactly(KEY);
+            assertThatThrownBy(() -> edition("/film/v.m3u8")).hasMessageContaining("--copy-keys");
+            publish(new Edition(input("/film/v.m3u8", Keys.ALL, Set.of(Flag.PUBLIC_URLS))));
+            assertThat(keys()).containsOnly(KEY);
+        }
     }
 
     /** Every way to give a credential, against every place and spelling in which a source may repeat it. */
@@ -372,6 +375,95 @@ class SourceSecretsTest extends PackageStage {
         }
     }
 
+    /** The source admits whoever has the token, and the operator by a header. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            k7Qw2ZxP9mVb4TnR | ''                   | Authorization: operator | ?token=TOKEN
+            k7Qw2ZxP9mVb4TnR | ''                   | Authorization: operator | ?e=1700000000&s=TOKEN
+            k7Qw2ZxP9mVb4TnR | ''                   | Authorization: operator | ;hmac=TOKEN
+            ab12             | ?token=TOKEN         | Accept: */*             | ''
+            sesame           | ?lang=french&t=TOKEN | Accept: */*             | ''
+            opensesame       | ?TOKEN               | Accept: */*             | ''
+            471108           | ''                   | X-Pin: TOKEN            | ''
+            sesame           | ''                   | Cookie: l=french; s=TOKEN | ''
+            """)
+    void norDoesAShortOneOrOneThatTheSourceGave(String token, String query, String header, String inUris)
+            throws Exception {
+        String list =
+                playlist("#EXT-X-DATERANGE:ID=\"ad-TOKEN\"\n#EXT-X-DATERANGE:ID=\"ad-french\"\n", "a.ts" + inUris);
+        String mpd = """
+                <MPD mediaPresentationDuration="PT2S"><Period><EventStream><Event id="ad-TOKEN"/><Event id="ad-french"/>
+                </EventStream><AdaptationSet><Representation id="v"><SegmentTemplate duration="2" media="$Number$.m4s%s"/>
+                </Representation></AdaptationSet></Period></MPD>""".formatted(inUris.replace("&", "&amp;"));
+        cdn.script = ask -> (ask.path() + ask.query() + ask.headers().values()).matches(".*(operator|" + token + ").*")
+                ? ok(Map.of("v.m3u8", list, "m.mpd", mpd)
+                        .getOrDefault(ask.name(), media("video"))
+                        .replace("TOKEN", token))
+                : status(403);
+        for (String top : List.of("/v.m3u8", "/m.mpd")) {
+            Input input = new Input(
+                    List.of(cdn.url(top + query.replace("TOKEN", token)).toString()),
+                    cdn.access(header.replace("TOKEN", token)));
+            publish(new Edition(input));
+            assertThat(whatHomesGet()).contains("ad-french").doesNotContain("ad-" + token);
+            new LiveStream(input, 0, _ -> {}).start(cluster, "tv", 0);
+            assertThat(whatHomesGet()).contains("ad-french").doesNotContain("ad-" + token);
+        }
+    }
+
+    @Test
+    void aHarmlessValueIsNoCredentialThoughASignatureCoversIt() throws Exception {
+        String query = "lang=french&s=0123456789abcdef";
+        serve(playlist("#EXT-X-DATERANGE:ID=\"ad-french\"\n", "a.ts"));
+        var open = cdn.script;
+        cdn.script = ask -> ask.query().equals(query) ? open.apply(ask) : status(403);
+        publish(new Edition(input("/v.m3u8?" + query)));
+
+        assertThat(whatHomesGet()).contains("ad-french");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            about.json | opensesame  | [{"url": "1.jpg?token=opensesame"}]
+            about.json | open/sesame | [{"url": "1.jpg?token=open\\/sesame"}]
+            about.json | open/sesame | [{"url": "go?to=1.jpg%3Ftoken%3Dopen%252fsesame"}]
+            about.json | ab12        | {"pass": "ab12"}
+            s.vtt      | ab12        | WEBVTT sprites.jpg?token=ab12#xywh=0,0,9,9
+            """)
+    void aFileOfTextThatRepeatsACredentialIsRefused(String name, String token, String text) {
+        cdn.script = ask -> ok(
+                ask.name().equals(name)
+                        ? text
+                        : switch (ask.name()) {
+                            case "top.m3u8" ->
+                                master("v.m3u8") + "#EXT-X-SESSION-DATA:DATA-ID=\"a\",URI=\"about.json\"\n"
+                                        + "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"s.m3u8\"\n";
+                            case "v.m3u8" -> playlist("", "a.ts");
+                            case "s.m3u8" -> playlist("", "s.vtt");
+                            case "s.vtt" -> "WEBVTT";
+                            case "about.json" -> "{}";
+                            default -> media("video");
+                        });
+
+        assertThatThrownBy(() -> publish(new Edition(input("/top.m3u8?token=" + token))))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContainingAll(name, "repeats a credential")
+                .hasMessageNotContaining(token);
+    }
+
+    @Test
+    void aCookieStaysACredentialOnceItIsReplaced() throws Exception {
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok(master("v.m3u8"), "Set-Cookie: token=" + TOKEN);
+            case "v.m3u8" ->
+                ok(playlist("#EXT-X-DATERANGE:ID=\"" + TOKEN + "\"\n", "a.ts"), "Set-Cookie: token=anotherone");
+            default -> ok(media("video"));
+        };
+        publish(new Edition(input("/top.m3u8")));
+
+        assertThat(whatHomesGet()).doesNotContain(TOKEN);
+    }
+
     @Test
     void aPublicSourcesKeyIsLeftWithoutThePackagesParameters() throws Exception {
         serve(playlist(key("k.key?id=7&t=" + TOKEN), "a.ts?t=" + TOKEN));
@@ -392,6 +484,37 @@ class SourceSecretsTest extends PackageStage {
         publish(new Edition(input("/film/v.m3u8?" + query, Keys.LOCAL_FILES, Set.of(Flag.PUBLIC_URLS))));
 
         assertThat(whatHomesGet()).contains(left + "\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeftKeyKeepsAnIdThatThePackageHasTooIfItsServerNeedsIt(boolean isPublic) throws Exception {
+        serve(playlist(key("/key?id=42&t=sesame") + "#EXTINF:2,\na.ts\n" + key("/key?id=43&t=sesame"), "b.ts"));
+        var open = cdn.script;
+        cdn.script = ask -> !ask.name().equals("key")
+                ? open.apply(ask)
+                : !ask.query().contains("t=sesame") ? status(403) : ask.query().contains("id=") ? ok(KEY) : status(404);
+        Set<Flag> flags = isPublic ? Set.of(Flag.PUBLIC_URLS) : Set.of();
+        publish(new Edition(input(
+                "/film/v.m3u8?id=42&t=sesame",
+                Keys.LOCAL_FILES,
+                flags,
+                cdn.url("").getAuthority())));
+
+        assertThat(whatHomesGet()).contains("/key?id=42\"", "/key?id=43\"");
+    }
+
+    @Test
+    void aKeyServerThatCannotBeAskedLosesOnlyWhatThePackageIsDeniedWithout() throws Exception {
+        serve(playlist(key("https://keys.invalid/key?id=42"), "a.ts"));
+        assertThatThrownBy(() -> new Edition(input("/v.m3u8?id=42", Keys.LOCAL_FILES, Set.of(), "keys.invalid")))
+                .hasMessageContaining("may name the key or be a token");
+
+        serve(playlist(key("https://keys.invalid/key?t=" + TOKEN), "a.ts"));
+        var open = cdn.script;
+        cdn.script = ask -> ask.query().contains(TOKEN) ? open.apply(ask) : status(403);
+        publish(new Edition(input("/v.m3u8?t=" + TOKEN, Keys.LOCAL_FILES, Set.of(), "keys.invalid")));
+        assertThat(whatHomesGet()).contains("https://keys.invalid/key\"");
     }
 
     @Test
@@ -455,7 +578,7 @@ class SourceSecretsTest extends PackageStage {
         assertThatThrownBy(() -> new Edition(new Input(top, access))).hasMessageContaining("--copy-keys");
         assertThatThrownBy(() -> new Edition(new Input(top, access, Flag.PUBLIC_URLS)))
                 .isInstanceOf(BadInput.class)
-                .hasMessageContainingAll("k.key needs", "--copy-keys");
+                .hasMessageContainingAll("only to the publisher", "--copy-keys");
         publish(new Edition(new Input(top, access, Keys.ALL)));
         assertThat(keys()).containsExactly(KEY);
     }

@@ -49,8 +49,7 @@ final class SourceOptions {
 
     /**
      * Keeps all of a fetched title's keys from homes. Off, since the title then stops when its source does. Turn it on
-     * if players bring their own credentials, or the source admits the publisher by its address. The gain was not
-     * measured. See journal/bugs/token_in_key_uri.md.
+     * if players bring their own credentials. The gain was not measured. See journal/bugs/token_in_key_uri.md.
      */
     @Option(names = "--leave-keys", description = "Gives players the keys' URLs, without the publisher's query.")
     boolean leaveKeys;

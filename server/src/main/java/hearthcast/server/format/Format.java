@@ -50,6 +50,10 @@ public enum Format {
     private static final Pattern UTF_16_TEXT =
             Pattern.compile("\\xff\\xfe(?:[\\s -~]\\x00){4}|\\xfe\\xff(?:\\x00[\\s -~]){4}");
 
+    /** A header, or a cue's times after its optional id. Its text may have any character. */
+    private static final Pattern WEBVTT_START =
+            Pattern.compile("(?:\\xef\\xbb\\xbf)?\\s*+(?:WEBVTT\\s|(?:[ -~]++\\R)?[\\d:]{5,}+[.,]\\d{3}[ \\t]++-->)");
+
     /** JPEG, PNG, GIF and WebP, each by so many bits that no ciphertext matches. */
     private static final Pattern PICTURE_START = Pattern.compile(
             "(?s)\\xff\\xd8\\xff(?:..{2}(?:JFIF|Exif|Lavc)|\\xdb\\x00[\\x43\\x84])|\\x89PNG\\r\\n|GIF8[79]a|RIFF.{4}WEBP");
@@ -100,6 +104,9 @@ public enum Format {
         if (UTF_16_TEXT.matcher(bytes).lookingAt()) {
             return ofText(new String(head, 0, Math.min(head.length, MAX_HEAD_BYTES), UTF_16), isWhole);
         }
+        if (WEBVTT_START.matcher(bytes).lookingAt()) {
+            return SUBTITLES;
+        }
         if (PICTURE_START.matcher(bytes).lookingAt()) {
             return PICTURE;
         }
@@ -113,6 +120,10 @@ public enum Format {
         return ofText(new String(head, 0, Math.min(head.length, MAX_HEAD_BYTES), UTF_8), isWhole);
     }
 
+    public boolean isText() {
+        return this == MANIFEST || this == SUBTITLES || this == JSON || this == MARKUP || this == TEXT;
+    }
+
     /** Whether it is no text, and has no framing that is known. */
     public boolean isUnframed() {
         return this == BARE || this == OPAQUE || this == GARBLED || this == SCANT;
@@ -122,6 +133,19 @@ public enum Format {
     public static boolean hasPhrase(byte[] head) {
         return PHRASE.matcher(new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1).replace("\0", ""))
                 .find();
+    }
+
+    static boolean hasControl(byte[] head) {
+        return CONTROL.matcher(new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1))
+                .find();
+    }
+
+    /** Whether a whole file is little else than words, as a message is with a length before it or a NUL after it. */
+    public static boolean isWords(byte[] file) {
+        String text = new String(file, 0, Math.min(file.length, MAX_HEAD_BYTES), ISO_8859_1).replace("\0", "");
+        return file.length <= MAX_HEAD_BYTES
+                && PHRASE.matcher(text).results().count() > 1
+                && text.chars().filter(one -> one >= ' ' && one <= '~').count() * 4 > text.length() * 3L;
     }
 
     /** zlib's header has too few bits to count alone (RFC 1950, 2.2). */

@@ -5,15 +5,20 @@ package hearthcast.server.format;
  *
  * @param isSealed whether its manifest says that all of it is encrypted
  * @param isBlocks whether it is whole blocks of a cipher
+ * @param mayBeText whether it lacks control characters, as six blocks of ciphertext do once in 50,000
  */
-public record Shape(Format format, boolean isSealed, boolean isBlocks) {
-    public static final Shape EMPTY = new Shape(Format.EMPTY, false, false);
+public record Shape(Format format, boolean isSealed, boolean isBlocks, boolean mayBeText) {
+    public static final Shape EMPTY = new Shape(Format.EMPTY, false, false, false);
 
     /** That of a sound segment in the clear. */
-    public static final Shape CONTAINER = new Shape(Format.CONTAINER, false, false);
+    public static final Shape CONTAINER = new Shape(Format.CONTAINER, false, false, false);
 
     public static Shape of(byte[] head, long size, boolean isSealed) {
-        return new Shape(Format.of(head, head.length == size, isSealed), isSealed, size % Aes128.BLOCK_BYTES == 0);
+        return new Shape(
+                Format.of(head, head.length == size, isSealed),
+                isSealed,
+                size % Aes128.BLOCK_BYTES == 0,
+                !Format.hasControl(head));
     }
 
     /**

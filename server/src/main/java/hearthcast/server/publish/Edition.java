@@ -12,6 +12,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
+import hearthcast.server.format.SealedSizes;
 import hearthcast.server.format.Shape;
 import hearthcast.server.publish.Locks.Lock;
 import hearthcast.server.publish.Reference.Kind;
@@ -314,6 +315,11 @@ public final class Edition {
                     .toList();
             Set<Shape> shapes = there.stream().map(file -> file.shape).collect(Collectors.toSet());
             there.forEach(file -> source.checkSegment(file.reference, file.shape, shapes));
+            if (rendition.role() != FileRole.SUBTITLES) {
+                SealedSizes sizes = new SealedSizes();
+                there.forEach(file -> sizes.note(file.shape, file.stat.size()));
+                there.forEach(file -> source.checkSize(file.reference, file.shape, file.stat.size(), sizes));
+            }
         }
         files.values().forEach(file -> source.checkInitialization(file.reference, file.shape));
     }

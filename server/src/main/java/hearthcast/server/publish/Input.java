@@ -37,7 +37,7 @@ public record Input(
 
     /** Which keys every enrolled home gets. */
     public enum Keys {
-        /** Local files, and those of a public package that need no credentials. */
+        /** Local files. A fetched one is refused, since its source may admit the publisher by its address. */
         OPEN_FILES,
         ALL,
         /** None that is fetched. Players ask the source, with credentials of their own. */

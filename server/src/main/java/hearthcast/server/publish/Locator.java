@@ -64,6 +64,9 @@ interface Locator {
     /** Tells the operator, once. */
     default void tell(String notice) {}
 
+    /** Tells the URLs of the manifest's files, in which a private source may give the publisher further credentials. */
+    default void onListed(Stream<URI> urls) {}
+
     /** The credentials that no home may get. */
     default SourceTokens tokens() {
         return new SourceTokens();

@@ -102,6 +102,9 @@ final class Mpd {
             links.keepListed(root);
         }
         if (links != null && locator.mayFetch()) {
+            locator.onListed(representations.stream()
+                    .flatMap(Representation::someUris)
+                    .flatMap(uri -> Stream.ofNullable(Urls.resolve(locator.url(), uri))));
             links.keepFromHomes(locator.tokens(), root);
         }
     }

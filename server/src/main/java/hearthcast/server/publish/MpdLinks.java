@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class MpdLinks {
 
     /** The schemes whose value is a URL: clocks, and manifests to go on to. */
     private static final String URL_SCHEMES = "(?is)\\s*urn:mpeg:dash:(utc:http-|mpd-chaining:|fallback:).*";
+
+    /** Text, and the attributes that are not of the standard's own words and numbers. */
+    private static final Pattern CHOSEN = Pattern.compile("(?i)^#|^uri$|(?:id|value|data|url|href|template)$");
 
     private final PackageFiles files;
     private final String path;
@@ -97,7 +101,9 @@ final class MpdLinks {
                         Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling))
                 .anyMatch(node -> node instanceof Element inner
                         ? isDeep && has(inner, tokens, true)
-                        : tokens.areIn(String.valueOf(node.getNodeValue())));
+                        : CHOSEN.matcher(node.getNodeName()).find()
+                                ? tokens.areInChosen(String.valueOf(node.getNodeValue()))
+                                : tokens.areIn(String.valueOf(node.getNodeValue())));
     }
 
     /** Those that its segments' URLs are made of. */

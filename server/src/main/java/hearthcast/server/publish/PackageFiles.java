@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.server.format.Aes128;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
+import hearthcast.server.format.SealedSizes;
 import hearthcast.server.format.Shape;
 import hearthcast.server.publish.Locator.Found;
 import hearthcast.server.publish.Locks.Lock;
@@ -15,7 +16,6 @@ import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.server.source.SourceAccess.Top;
-import hearthcast.server.source.Urls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -113,7 +113,7 @@ final class PackageFiles {
 
     /** Throws {@link BadInput} if a manifest for homes, or its path, has one of the publisher's credentials. */
     void checkTokens(Map<String, String> texts) {
-        SourceTokens tokens = web.tokens(null);
+        SourceTokens tokens = web.tokens(null, null);
         texts.forEach((path, text) -> {
             if (tokens.areIn(path) || tokens.areIn(text)) {
                 throw bad(tokens.areIn(path) ? "A manifest's name" : path, SourceTokens.REFUSAL, null);
@@ -202,7 +202,7 @@ final class PackageFiles {
         return guarded(file, () -> {
             if (url != null) {
                 Body body = web.request(url, (http, asked) -> http.range(asked, offset, length, size, roleOf(file)));
-                return new Content(body.bytes(), body.stat(), body.url());
+                return forHomes(file, body);
             }
             byte[] bytes = local().read(file.path(), offset, length);
             Stat stat = local().stat(file.path());
@@ -225,9 +225,9 @@ final class PackageFiles {
             return new Content(read(file, file.offset(), (int) file.length()), new Stat(file.length(), "", 0), remote);
         }
         if (remote != null && file.isWhole()) {
-            Body body =
-                    guarded(file, () -> web.request(remote, (http, url) -> http.whole(url, maxBytes, roleOf(file))));
-            return new Content(body.bytes(), body.stat(), body.url());
+            return guarded(
+                    file,
+                    () -> forHomes(file, web.request(remote, (http, url) -> http.whole(url, maxBytes, roleOf(file)))));
         }
         Stat stat = stat(file);
         long length = end(file, stat.size()) - file.offset();
@@ -235,6 +235,17 @@ final class PackageFiles {
             throw bad(file.where(), file.path() + " is larger than " + (maxBytes >> 20) + " MiB", null);
         }
         return new Content(read(file, file.offset(), (int) length), stat, null);
+    }
+
+    /** Refuses text that homes would get as it is, such as chapters or subtitles, if it repeats a credential. */
+    private Content forHomes(Reference file, Body body) {
+        boolean isPassedOn =
+                (file.kind() == Kind.SEGMENT || file.kind() == Kind.ASSET) && file.role() != FileRole.ANYTHING;
+        Format format = isPassedOn ? Format.of(body.bytes(), true) : Format.EMPTY;
+        if (format.isText() && web.tokens(null, null).areInFile(body.bytes(), format)) {
+            throw new BadInput(file.shown() + ": " + SourceTokens.REFUSAL);
+        }
+        return new Content(body.bytes(), body.stat(), body.url());
     }
 
     Content readManifest(Reference manifest) {
@@ -247,7 +258,7 @@ final class PackageFiles {
 
     /** A key's bytes, wherever they were written. */
     byte[] readKey(Reference key) {
-        byte[] embedded = key.url() == null ? key.embedded() : fetchKey(key, key.url());
+        byte[] embedded = key.url() == null ? key.embedded() : read(key, 1 << 20).bytes;
         long size = embedded != null ? embedded.length : stat(key).size();
         if (size == 0 || size > MAX_KEY_BYTES || (size != AES_KEY_BYTES && PackageKeys.isScript(key.sourceName()))) {
             throw bad(key.where(), key.shown() + " is no key: it has " + size + " bytes", null);
@@ -270,6 +281,13 @@ final class PackageFiles {
     void checkSegment(Reference file, Shape shape, Set<Shape> others) {
         checkBeside(file, shape, others);
         segmentFormats.add(shape.format());
+    }
+
+    /** The same by its size, if it is a whole file of sound or video. */
+    void checkSize(Reference file, Shape shape, long size, SealedSizes others) {
+        if (judges(file) && file.isWhole() && !others.allow(shape, size)) {
+            throw bad(file.where(), file.shown() + ": " + file.role().refusal(), null);
+        }
     }
 
     /** The same for a file that may be an initialisation segment, by all the segments so far. */
@@ -338,24 +356,6 @@ final class PackageFiles {
     @Nullable
     URI url(Reference file) {
         return file.url() == null ? null : web.asRequested(file.url());
-    }
-
-    private byte[] fetchKey(Reference key, URI url) {
-        Content content = read(key, 1 << 20);
-        if (web.input().keys() == Input.Keys.ALL) {
-            return content.bytes;
-        }
-        if (content.url != null && !PackageKeys.isSameFile(renewal.current(url), content.url)) {
-            throw bad(
-                    key.where(),
-                    key.shown() + " redirects to " + Urls.shown(content.url) + ", which may be a key server; "
-                            + WaysOut.KEY_REMEDIES,
-                    null);
-        }
-        if (!guarded(key, () -> web.givesStrangers(renewal.current(url), content.bytes))) {
-            throw bad(key.where(), key.shown() + " needs the publisher's credentials; " + WaysOut.KEY_REMEDIES, null);
-        }
-        return content.bytes;
     }
 
     private Reference top(String manifest) {

@@ -1,7 +1,6 @@
 package hearthcast.server.publish;
 
 import hearthcast.client.hls.Uris;
-import java.net.URI;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -45,10 +44,5 @@ final class PackageKeys {
 
     static boolean isScript(String path) {
         return SCRIPT.matcher(path).find();
-    }
-
-    /** Whether a redirect led to the same file on another host or under a token, and not to a key server. */
-    static boolean isSameFile(URI asked, URI reached) {
-        return reached.getPath().endsWith(asked.getPath());
     }
 }

@@ -66,15 +66,26 @@ record PackageLocator(
     }
 
     @Override
+    public void onListed(Stream<URI> urls) {
+        if (isPrivate()) {
+            web.credentials().onListed(from, urls);
+        }
+    }
+
+    @Override
     public SourceTokens tokens() {
-        return web.tokens(url);
+        return web.tokens(from, url);
     }
 
     @Override
     public WaysOut waysOut(Stream<String> uris) {
         Stream<String> manifests =
                 Stream.concat(web.entrances(), Stream.ofNullable(url).map(URI::toString));
-        return new WaysOut(this, web.input().keys(), isPrivate() ? web : null, Stream.concat(manifests, uris));
+        return new WaysOut(
+                this,
+                web.input().keys(),
+                web.input().has(Input.Flag.UNSEEN) ? null : web,
+                Stream.concat(manifests, uris));
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,11 @@ final class PlaylistReader {
 
     private static final Pattern NEEDED =
             Pattern.compile("EXTM3U.*|EXTINF|EXT-X-(?:.*KEY|MAP|MEDIA.*|.*STREAM-INF|DEFINE|BYTERANGE)");
+
+    /** Values that are not of the standard's own words and numbers: ids, names, cues, vendors' attributes and links. */
+    private static final Pattern CHOSEN = Pattern.compile(
+            "(?i)(?:(?:ID|NAME|CLASS|VALUE|URI|CUE|SCTE35[\\w-]*+|[:,]X-[\\w-]++)=|\\?)(\"[^\"]*+|[^\",]*+)");
+
     private static final Pattern MEDIA_EXTENSION = Pattern.compile("\\.(?:m4[sav]|mp[34]|aac|vtt)$");
 
     private final Locator locator;
@@ -142,10 +148,22 @@ final class PlaylistReader {
         }
         if (locator.mayFetch()) {
             items.removeAll(items.stream().filter(this::isSpentDefinition).toList());
+            locator.onListed(items.stream()
+                    .flatMap(item -> Stream.ofNullable(item.reference()))
+                    .flatMap(file -> Stream.ofNullable(file.url())));
             SourceTokens tokens = locator.tokens();
-            items.removeIf(item -> tokens.areIn(item.line().text()) && leavesOut(item));
+            items.removeIf(item -> repeats(item, tokens) && leavesOut(item));
         }
         return new Playlist(path, Locks.tie(new Playlist(path, items, variables)), variables);
+    }
+
+    private static boolean repeats(Item item, SourceTokens tokens) {
+        PlaylistLine line = item.line();
+        return tokens.areIn(line.text())
+                || (!line.isUri()
+                        && CHOSEN.matcher((item.reference() == null ? line : line.withUri("")).text())
+                                .results()
+                                .anyMatch(value -> tokens.areInChosen(value.group(1))));
     }
 
     /** For a line that repeats a credential. One that playing needs is refused. */

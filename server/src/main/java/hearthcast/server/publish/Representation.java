@@ -428,6 +428,21 @@ final class Representation {
                         .orElse(null);
     }
 
+    /** Enough of its URIs to show their tokens. A template's is for its first number. */
+    Stream<String> someUris() {
+        List<String> uris = new ArrayList<>();
+        Address first = isOneFile() ? file() : initialization();
+        String template = template();
+        if (first != null) {
+            uris.add(first.uri);
+        }
+        inherited("SegmentURL").forEach(url -> uris.add(address(url, "media", "mediaRange").uri));
+        if (template != null) {
+            uris.add(fill(template, number(addressing, "startNumber", 1), number(runs(), "t", 0)));
+        }
+        return uris.stream().map(uri -> query.isEmpty() ? uri : Uris.withQuery(uri, query));
+    }
+
     /** The files beside the segments that its elements name. */
     List<Address> sideFiles() {
         return Stream.of("RepresentationIndex", "BitstreamSwitching")

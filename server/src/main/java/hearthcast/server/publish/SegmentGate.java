@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.common.io.Sha256;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
+import hearthcast.server.format.SealedSizes;
 import hearthcast.server.format.Shape;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.publish.Rendition.Segment;
@@ -22,6 +23,7 @@ final class SegmentGate {
     private record Doubted(long number, String sha256) {}
 
     private final PackageFiles source;
+    private final SealedSizes sizes = new SealedSizes();
 
     /** Its last file's. That says what it has where its manifest does not, as a lone playlist does not. */
     private volatile Shape shown = Shape.EMPTY;
@@ -55,6 +57,10 @@ final class SegmentGate {
                     before.equals(Shape.EMPTY) && source.judges(file) && !shape.goesWith(Shape.CONTAINER);
             source.checkSegment(file, shape, Set.of(isFirstInDoubt ? beside(file, shape, content.bytes()) : before));
         }
+        if (role != FileRole.SUBTITLES) {
+            source.checkSize(file, shape, content.bytes().length, sizes);
+            sizes.note(shape, content.bytes().length);
+        }
         if (shape.format() != Format.EMPTY) {
             shown = shape;
         }
@@ -66,10 +72,15 @@ final class SegmentGate {
      * One with the same bytes may be the same error message.
      */
     private Shape beside(Reference file, Shape shape, byte[] content) {
+        if (shape.format() == Format.GARBLED && Format.isWords(content)) {
+            return Shape.CONTAINER; // Messages may differ, as by a time, and would vouch for each other.
+        }
         for (Reference other : witnesses) {
             byte[] bytes = other.path().equals(file.path()) ? content : orEmpty(other);
             if (bytes.length > 0 && !Arrays.equals(bytes, content)) {
-                return shapeOf(other, bytes);
+                Shape its = shapeOf(other, bytes);
+                sizes.note(its, bytes.length);
+                return its;
             }
         }
         if (shape.format() != Format.GARBLED || !Format.hasPhrase(content)) {

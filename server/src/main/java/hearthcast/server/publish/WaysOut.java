@@ -3,9 +3,11 @@ package hearthcast.server.publish;
 import hearthcast.BadInput;
 import hearthcast.client.hls.Uris;
 import hearthcast.server.publish.Input.Keys;
+import hearthcast.server.publish.KeyParameters.Use;
 import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,27 +31,31 @@ final class WaysOut {
     private final Keys keys;
     private final SourceTokens tokens;
 
-    /** Null unless the source is private. */
+    /** Null if no home gets the manifest. */
+    private final @Nullable WebFolder source;
+
+    /** The same, but null too unless the source is private. */
     private final @Nullable WebFolder web;
 
     /** The names in the queries with which the package is fetched. */
     private final Set<String> parameters = new HashSet<>();
 
-    /** Those names, each with its values. */
-    private final Set<Map.Entry<String, String>> pairs = new HashSet<>();
+    /** Those names with their values, each with a URI that has it. */
+    private final Map<Map.Entry<String, String>, String> pairs = new HashMap<>();
 
     /** The values in those queries, and the names of the folders from which it is fetched. */
     private final Set<String> steps = new HashSet<>();
 
     /** @param own the URLs of the manifests, and the URIs of the files that this one lists */
-    WaysOut(Locator locator, Keys keys, @Nullable WebFolder web, Stream<String> own) {
+    WaysOut(Locator locator, Keys keys, @Nullable WebFolder source, Stream<String> own) {
         this.locator = locator;
         this.keys = keys;
         this.tokens = locator.tokens();
-        this.web = web;
+        this.source = source;
+        this.web = locator.isPrivate() ? source : null;
         own.forEach(uri -> {
             parameters.addAll(WebFolder.parameters(uri).keySet());
-            pairs.addAll(WebFolder.parameters(uri).entrySet());
+            WebFolder.parameters(uri).entrySet().forEach(pair -> pairs.putIfAbsent(pair, uri));
             steps.addAll(WebFolder.parameters(uri).values());
             steps.addAll(stepsOf(Locator.folderOf(Uris.path(uri))));
         });
@@ -64,7 +70,7 @@ final class WaysOut {
     String link(String uri) {
         String link = locator.outside(uri);
         if (web == null) {
-            return without(link, tokens::areIn);
+            return without(link, tokens::areInChosen);
         }
         if (!isNamed(link)) {
             tell("A link is left out, as it may hold a token; " + remedy(link) + ".");
@@ -99,7 +105,6 @@ final class WaysOut {
         if (keys == Keys.ALL && isPlain && locator.mayFetch() && link.matches("(?is)https?://.*")) {
             return null;
         }
-        // Whether a public file needs a query or a header shows when it is fetched.
         if (keys != Keys.LOCAL_FILES && PackageKeys.isFile(uri, parameters) && locator.elsewhere(uri) == null) {
             checkCopy(KEY_REMEDIES);
             return null;
@@ -116,14 +121,14 @@ final class WaysOut {
 
     /** A source may admit its publisher by a folder or an address, and then no request shows that a key is guarded. */
     private void checkCopy(String remedies) {
-        if (web != null && keys != Keys.ALL) {
+        if (source != null && keys != Keys.ALL) {
             throw new BadInput("the source may give this key only to the publisher; " + remedies);
         }
     }
 
     private String server(String uri, boolean isPlain) {
         String link = shortened(locator.outside(uri), isPlain);
-        if (tokens.areIn(link)) {
+        if (tokens.areInChosen(link)) {
             throw new BadInput(SourceTokens.REFUSAL);
         }
         return link;
@@ -131,13 +136,13 @@ final class WaysOut {
 
     /** A key or licence server would deny a player whose link has lost a part, so that is never done unasked. */
     private String shortened(String link, boolean isPlain) {
-        if (web == null || link.regionMatches(true, 0, "data:", 0, 5)) {
-            return keys == Keys.LOCAL_FILES && locator.mayFetch()
-                    ? without(link, pair -> tokens.areIn(pair) || isPackages(pair, link))
-                    : link;
+        if (link.regionMatches(true, 0, "data:", 0, 5)) {
+            return link;
         }
-        String left = keys == Keys.LOCAL_FILES ? without(link, this::isCarried) : link;
-        if (isNamed(link) && left.equals(without(left, this::isCarried))) {
+        boolean leaves = keys == Keys.LOCAL_FILES && locator.mayFetch();
+        String left = leaves ? without(link, pair -> isPackages(pair, link, isPlain)) : link;
+        boolean isCarried = !leaves && !link.equals(without(link, this::isCarried));
+        if (web == null || (isNamed(link) && !isCarried)) {
             return left;
         }
         String bare = without(left, _ -> true);
@@ -153,7 +158,6 @@ final class WaysOut {
             return bare;
         }
         String copy = isPlain ? "--copy-keys gives the key to every enrolled home; " : "";
-        boolean isCarried = !left.equals(without(left, this::isCarried));
         throw new BadInput("its URL may hold a token, which every home would get; " + copy
                 + (isCarried ? LEAVE_REMEDY + "; --public-urls passes it as it is" : remedy(link)));
     }
@@ -174,22 +178,43 @@ final class WaysOut {
         return parameters.contains(pair.split("=", 2)[0]);
     }
 
-    /** A key server may use one of a public package's names for an id, and a CDN may sign each URL with another value. */
-    private boolean isPackages(String pair, String link) {
-        if (!isCarried(pair)) {
+    /**
+     * Whether a key's link has to lose this parameter. A key server may use one of the package's names for an id, even with the
+     * same value, and a CDN may sign each URL with another. So where the name does not tell, the key server does.
+     */
+    private boolean isPackages(String pair, String link, boolean isPlain) {
+        if (source == null || !(isCarried(pair) || tokens.areIn(pair))) {
             return false;
         }
         String name = pair.split("=", 2)[0];
         String value = WebFolder.parameters("?" + pair).getOrDefault(name, "");
-        if (SourceTokens.isCredential(name) || pairs.contains(Map.entry(name, value))) {
+        boolean isShort = (value.isEmpty() ? name : value).length() < SourceTokens.LEAST_CHARS;
+        if (SourceTokens.isCredential(name)) {
             return true;
         }
-        boolean mayBeToken = value.length() >= SourceTokens.LEAST_CHARS;
-        if (mayBeToken && !PackageKeys.isFile(link, parameters)) {
-            throw new BadInput("its parameter " + name + " may name the key or be a token; without --leave-keys every"
-                    + " home gets the URL as it is, and " + COPY_REMEDY);
+        boolean isSame = pairs.containsKey(Map.entry(name, value));
+        if (isShort && !isSame) {
+            return false;
         }
-        return mayBeToken;
+        Use use = isPlain ? source.useOf(name, link, without(link, pair::equals)) : Use.UNKNOWN;
+        boolean isFilesToken = PackageKeys.isFile(link, parameters) && (use == Use.UNKNOWN || !isShort);
+        // Of several ids, one may be the server's default.
+        if (use == Use.ADMITS || (use == Use.IDLE && isSame) || isFilesToken || admits(source, name, value)) {
+            return true;
+        }
+        if (use == Use.CHOOSES && isShort) {
+            return false;
+        }
+        throw new BadInput(
+                "its parameter " + name + " may name the key or be a token; --public-urls without --leave-keys"
+                        + " gives every home the URL as it is" + (isPlain ? ", and " + COPY_REMEDY : ""));
+    }
+
+    /** Whether the package's own files are denied without it. */
+    private boolean admits(WebFolder source, String name, String value) {
+        String uri = pairs.get(Map.entry(name, value));
+        URI url = uri == null ? null : Urls.resolve(locator.url(), uri);
+        return url != null && source.credentials().admits(value.isEmpty() ? name : value, url);
     }
 
     /** Each player fills in a variable that is left with a value of its own, so that stays. */

@@ -64,6 +64,8 @@ final class WebFolder {
     private final boolean live;
     private final WebNames names;
     private final Renewal renewal;
+    private final Credentials credentials;
+    private final KeyParameters keyParameters;
     private final ChoosingQueries queries = new ChoosingQueries(this);
     private final Set<String> told = ConcurrentHashMap.newKeySet();
     private volatile Consumer<String> notices = _ -> {};
@@ -79,10 +81,12 @@ final class WebFolder {
         this.patience = patience;
         this.input = input;
         this.renewal = renewal;
+        this.credentials = new Credentials(input, patience);
         this.access = input.access();
         this.http = new HttpSource(access, patience, input.has(Flag.ACCEPT_UNFRAMED));
         this.top = top == null ? null : absolute(top, top.toString());
         this.live = live;
+        this.keyParameters = new KeyParameters(http);
         this.names = new WebNames(input.secret(), this::looks);
     }
 
@@ -154,12 +158,16 @@ final class WebFolder {
                 Stream.ofNullable(topReached).map(URI::toString));
     }
 
-    /** @param manifest the URL of the one that is being read, if any */
-    SourceTokens tokens(@Nullable URI manifest) {
+    /** For the manifest with this path and URL, or with nulls for the whole package. */
+    SourceTokens tokens(@Nullable String from, @Nullable URI url) {
         return input.has(Flag.UNSEEN)
                 ? new SourceTokens()
-                : new SourceTokens(
-                        input, access(), Stream.concat(Stream.ofNullable(topReached), Stream.ofNullable(manifest)));
+                : credentials.tokens(
+                        access(), from, Stream.concat(Stream.ofNullable(topReached), Stream.ofNullable(url)));
+    }
+
+    Credentials credentials() {
+        return credentials;
     }
 
     void onTopReached(@Nullable URI url) {
@@ -251,7 +259,7 @@ final class WebFolder {
     }
 
     /** Whether a caller without a query, a header or a cookie gets these bytes too. */
-    boolean givesStrangers(URI url, byte[] content) throws IOException {
+    private boolean givesStrangers(URI url, byte[] content) throws IOException {
         if (asRequested(url).getRawQuery() == null
                 && access.headers().isEmpty()
                 && access().session().cookies().isEmpty()) {
@@ -286,6 +294,13 @@ final class WebFolder {
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
+    }
+
+    /** What a parameter of a key's link does, as far as its server may be asked. */
+    KeyParameters.Use useOf(String name, String link, String without) {
+        return allows(Urls.resolve(null, link))
+                ? keyParameters.useOf(name, absolute(null, link), absolute(null, without))
+                : KeyParameters.Use.UNKNOWN;
     }
 
     /** Its size, and bytes from its middle, since two languages may have the same size and the same start. */

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -74,7 +76,7 @@ final class Answer implements AutoCloseable {
 
     /** Object stores send a file that was stored compressed as it is, whatever the request accepts. */
     boolean isCompressed() {
-        return encoding().matches("(x-)?gzip|deflate|br|zstd");
+        return !encodings().isEmpty();
     }
 
     /** Whether it ends only with its connection, so that one which was cut short looks whole. */
@@ -139,13 +141,15 @@ final class Answer implements AutoCloseable {
     InputStream body(FileRole role) throws IOException {
         checkFraming();
         watch(1);
-        InputStream body = new BufferedInputStream(
-                switch (encoding()) {
-                    case "gzip", "x-gzip" -> new GZIPInputStream(new Counted());
-                    case "deflate" -> new InflaterInputStream(new Counted());
-                    case "br", "zstd" -> throw new Refused("it is compressed with " + encoding(), 0);
-                    default -> new Counted();
-                });
+        InputStream decoded = new Counted();
+        for (String coding : encodings().reversed()) {
+            decoded = switch (coding) {
+                case "gzip", "x-gzip" -> new GZIPInputStream(decoded);
+                case "deflate" -> new InflaterInputStream(decoded);
+                default -> throw new Refused("it is compressed with " + coding, 0);
+            };
+        }
+        InputStream body = new BufferedInputStream(decoded);
         body.mark(Format.MAX_HEAD_BYTES);
         if (extent().start == 0 && !isAccepted(body, role)) {
             throw new ErrorPage(role);
@@ -231,8 +235,13 @@ final class Answer implements AutoCloseable {
         return header("Content-Length").matches("[0-9]{1,18}") ? Long.parseLong(header("Content-Length")) : -1;
     }
 
-    private String encoding() {
-        return header("Content-Encoding").toLowerCase(Locale.ROOT);
+    /** In the order in which they were applied. Stores also list what is none, such as aws-chunked or a character set. */
+    private List<String> encodings() {
+        return response.headers().allValues("Content-Encoding").stream()
+                .flatMap(list -> Stream.of(list.toLowerCase(Locale.ROOT).split(",")))
+                .map(String::strip)
+                .filter(coding -> coding.matches("(x-)?(gzip|compress)|deflate|br|zstd"))
+                .toList();
     }
 
     /** Everything that wraps it reads in blocks. */

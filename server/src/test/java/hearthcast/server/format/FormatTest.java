@@ -49,6 +49,18 @@ class FormatTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"WEBVTT\n\n", "\uFEFFWEBVTT\r\n\r\n", "", "\n7\n"})
+    void aCueMayHaveAnyCharacterWhateverItsFilesSize(String before) {
+        for (String odd : List.of("\u001b", "\0", "\uFFFD")) {
+            for (int more = 0; more < 16; more++) {
+                String text = before + "00:01.000 --> 00:02.000\nGood" + odd + " day" + ".".repeat(more);
+
+                assertThat(Format.of(text.getBytes(UTF_8), true)).isEqualTo(Format.SUBTITLES);
+            }
+        }
+    }
+
+    @ParameterizedTest
     @MethodSource("subtitles")
     void subtitlesPassHoweverTheyAreSavedAndOnlyAsSubtitles(String text) {
         for (byte[] file : List.of(

@@ -1,5 +1,6 @@
 package hearthcast.server.source;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,7 @@ import hearthcast.server.format.FileRole;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -16,6 +18,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,10 +92,23 @@ class AnswerTest {
                 .hasFieldOrPropertyWithValue("retryAfter", Duration.ofSeconds(15));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip, aws-chunked", "aws-chunked,GZIP", "identity|Content-Encoding: gzip"})
+    void aFileIsInflatedWhateverElseItsEncodingLists(String codings) throws IOException {
+        var packed = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(packed)) {
+            out.write("abcdef".getBytes(UTF_8));
+        }
+        serve("200 OK|Content-Encoding: %s|Content-Length: %d||%s"
+                .formatted(codings, packed.size(), packed.toString(ISO_8859_1)));
+
+        assertThat(source.whole(url, 99, FileRole.ANYTHING).bytes()).asString().isEqualTo("abcdef");
+    }
+
     private void serve(String answer) {
         byte[] bytes = ("HTTP/1.1 " + answer.replaceFirst("\\|", "|Connection: close|"))
                 .replace("|", "\r\n")
-                .getBytes(UTF_8);
+                .getBytes(ISO_8859_1);
         Thread.startVirtualThread(() -> {
             while (!server.isClosed()) {
                 try (Socket caller = server.accept()) {

@@ -1,0 +1,58 @@
+package hearthcast.box.playback;
+
+import static hearthcast.server.source.Cdn.ok;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hearthcast.server.format.Samples;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.Input;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source's error message is no segment, though it comes with status 200 and is no text. */
+class MessagesTest extends CdnStage {
+    MessagesTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource({"false, 32, false", "true, 128, false", "false, 192, true", "false, 1024, true"})
+    void oneThatLooksLikeCiphertextIsToldByItsSize(boolean isLatin, int size, boolean sizesVary) throws Exception {
+        byte[] message = Arrays.copyOf(isLatin ? "Accès refusé. ".repeat(20).getBytes(ISO_8859_1) : sealed(40), size);
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" -> ok(window(0, WINDOW, "#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n", n -> n + ".ts"));
+            case "503.ts" -> ok(message);
+            default -> ok(sealed(sizesVary ? Integer.parseInt(ask.name().replace(".ts", "")) : 500));
+        };
+        start("/v.m3u8");
+        run(12);
+
+        assertThat(playlist("v.m3u8")).containsOnlyOnce("#EXT-X-GAP").contains("#EXT-X-GAP\n503.ts");
+        assertThatThrownBy(
+                        () -> new Edition(new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access())))
+                .hasMessageContainingAll("503.ts", "error message");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, WINDOW})
+    void severalThatDifferDoNotVouchForEachOther(int length) throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(window(0, length, "", n -> n + ".ts"))
+                : nowMs < START_MS + 6000
+                        ? ok("Try again in a minute: " + ask.name() + "\0")
+                        : ok(Samples.packets(nowMs));
+        startWhenReady("/v.m3u8");
+        run(12);
+
+        assertThat(track(0)).isNotEmpty().noneMatch(segment -> segment.contains("Try again"));
+    }
+
+    /** Of another size for each number. */
+    private static byte[] sealed(int number) {
+        return Samples.encrypted(Arrays.copyOf(Samples.packets(0), 188 * number), new byte[16], number);
+    }
+}
