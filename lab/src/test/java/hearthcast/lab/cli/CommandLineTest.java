@@ -120,7 +120,7 @@ class CommandLineTest {
             ledger restore @/file --cluster @/c                       | not a usable ledger backup
             demo --dir @/file                                         | not a folder
             sim @/none.toml --out @/new                               | none.toml: no such file
-            drill scenarios/village.toml --out @/file                 | not a directory
+            drill scenarios/village.toml --out @/file                 | not a folder
             check @/none                                              | no such folder
             availability @/file --horizon-s 0 --every-s 1             | --horizon-s must be above 0
             bench placement --threads 0                               | --threads must be from 1
