@@ -92,9 +92,8 @@ final class AskGenerator implements Meter {
     /** Adds what counts from the start of the whole run. */
     void conclude(PlacementTally into) {
         into.add(Count.BOXES_EVER, sum(driver -> driver.boxes.built()));
-        if (UdpDrops.at(addresses) == 0) {
-            drivers.forEach(driver -> into.add(Count.WRONG_SEGMENT, driver.wire.counts.get(Count.UNORDERED)));
-        }
+        long unordered = sum(driver -> Math.toIntExact(driver.wire.counts.get(Count.UNORDERED)));
+        into.add(Count.WRONG_SEGMENT, Math.max(0, unordered - UdpDrops.at(addresses)));
         for (Count count : Count.values()) {
             for (PlacementDriver driver : drivers) {
                 into.add(count, count.isWrong() ? driver.wire.counts.get(count) : 0);

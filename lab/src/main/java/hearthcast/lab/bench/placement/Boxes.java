@@ -27,10 +27,10 @@ import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -62,7 +62,7 @@ final class Boxes {
     private final UptimeHistory[] histories = new UptimeHistory[HISTORIES];
     private final Counters<HomeCounter> unread = new Counters<>(HomeCounter.class);
     private final ArrayDeque<Early> early = new ArrayDeque<>();
-    private final Map<Awaited, Integer> unordered = new HashMap<>();
+    private final Set<Awaited> unordered = new HashSet<>();
     private final Wheel wakes;
     private final long[] due = new long[PlacementDriver.BATCH];
     private final StockEncoder stock = new StockEncoder();
@@ -177,8 +177,7 @@ final class Boxes {
         }
         while (!early.isEmpty() && early.getFirst().untilUs < nowUs) {
             Early grant = early.removeFirst();
-            if (!grant.box.truth.carries(grant.reel)) {
-                unordered.merge(new Awaited(grant.box.id, grant.reel), 1, Integer::sum);
+            if (!grant.box.truth.carries(grant.reel) && unordered.add(new Awaited(grant.box.id, grant.reel))) {
                 wire.counts.increment(Count.UNORDERED);
             }
         }
@@ -213,7 +212,7 @@ final class Boxes {
         long reel = fleet.library().reel(order.segment());
         long first = SegmentKey.withSequence(order.segment(), SegmentKey.sequence(reel));
         wire.counts.increment(Count.ORDERS);
-        wire.counts.add(Count.UNORDERED, -Objects.requireNonNullElse(unordered.remove(new Awaited(id, reel)), 0));
+        wire.counts.add(Count.UNORDERED, unordered.remove(new Awaited(id, reel)) ? -1 : 0);
         boxes.get(fleet.ownOf(id)).truth.carry(reel, first, order.stripe(), order.root() != 0);
     }
 

@@ -30,7 +30,7 @@ enum Count {
     GRANTS,
     GRANTS_CHECKED,
 
-    /** Grants whose box still lacks the order to carry them. They are wrong, unless the order may have been dropped. */
+    /** Orders that a granted box still lacks. Each that no dropped datagram explains is a wrong grant. */
     UNORDERED,
 
     /** Datagrams that the kernel dropped because a socket's buffer was full. */
