@@ -23,6 +23,19 @@ The tables give every run in order. *Wait* is how long its CPUs waited for the h
 No balance was wrong. The host disturbed the first pair. In the other two the median commit takes 6 ms longer, about half as much again, which fits the second sync.
 They credit 3% and 6% fewer receipts a CPU-second, and one resent batches where 0.5.0 did not.
 
+At cd7018c0, with [recent starts](recent-starts.md), in the same way:
+
+| Run | Receipts per CPU-second | p50, ms | p99, ms | Max, ms | Batches resent | Restart, s | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before 1, not held | 261,116 | 41.3 | 295.7 | 1,234 | 1,941 | 10.2 | 104.6 |
+| After 1 | 274,847 | 19.1 | 90.3 | 1,050 | 6,482 | 12.0 | 12.9 |
+| Before 2 | 305,316 | 12.4 | 36.0 | 106 | 0 | 11.3 | 1.1 |
+| After 2, not held | 277,149 | 19.2 | 106.7 | 1,053 | 10,490 | 12.9 | 7.7 |
+| Before 3 | 300,322 | 12.5 | 32.1 | 105 | 0 | 13.6 | 3.4 |
+| After 3 | 296,649 | 15.3 | 65.8 | 1,038 | 3,366 | 12.6 | 0.6 |
+
+That adds nothing visible to the cost above. All three runs of the new build resent batches, against one of the old.
+
 ## Placement
 
 *After* is dfe245cc, whose answers name their origin's address. For these runs the bench's asks were padded by `Sizes.LAYOUT_BYTES`, as a home's are.
@@ -41,5 +54,18 @@ They credit 3% and 6% fewer receipts a CPU-second, and one resent batches where 
 | After 3 | 45,412 | 67,846 | 0.5 |
 
 No grant was wrong, and no difference shows beyond the spread. Neither build holds this rate from a cold start, so these are not figures of a steady state.
+
+At cd7018c0, where a shard counts the bytes that it sends homes, and has one more word for each box:
+
+| Run | Decisions per CPU-second | Decisions a second | Wait, s |
+|---|--:|--:|--:|
+| Before 1 | 33,604 | 64,655 | 1.5 |
+| After 1 | 41,354 | 65,299 | 2.6 |
+| Before 2 | 52,090 | 69,800 | 9.9 |
+| After 2 | 52,744 | 69,728 | 1.6 |
+| Before 3 | 50,918 | 69,452 | 0.4 |
+| After 3 | 43,222 | 65,957 | 1.0 |
+
+No grant was wrong. The median per CPU-second is 15% lower, and within the old build's range.
 
 Origins and live ingest have not been timed.
