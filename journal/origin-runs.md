@@ -22,5 +22,5 @@ The publisher learns runs from its probes, and names them in each upload. A run 
 
 ## What is left
 
-After a crash or power cut of every origin, a disk looks exactly like a copy made during the same run, before a claim. Only control can tell that the edition had no standby, so that still takes a new edition, and a leap if it had one.
+After a crash or power cut of every origin, a disk looks exactly like a copy made during the same run, before a claim. Only control can tell that the edition had no standby, so that still takes a new edition, and a leap if it had one that cannot [say that it never claimed](bugs/crash_with_standby_drops_event.md).
 So does a first restart from 0.5.0, which leaves no record, and a takeover between the restart and the next index.

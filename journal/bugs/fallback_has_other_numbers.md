@@ -16,6 +16,8 @@ hls.js, Shaka Player and ffmpeg each played through 2 and 20 such gaps. ffmpeg d
 **Cost.** A player that does not know `EXT-X-GAP` gets a 404 for each skipped number. A package on demand whose gaps had tokens gets one new edition.
 
 **An encoder that goes back (K35)** by less than a window left the gateway that many ahead, since numbers cannot go back. The same gaps now put it two windows ahead, so that the two share no number.
-`anEncoderThatGoesBackAFewNumbers...` was expected to fail, and passes. A later skip of the encoder's past those numbers brings them level again.
+`anEncoderThatGoesBackAFewNumbers...` was expected to fail, and passes now that it sets a fallback. A later skip of the encoder's past those numbers brings them level again.
 
-**Left.** No gaps are added for a restart from 0 or 1 within a channel's first window, for a takeover by another encoder, or where it would take over 31. Those are common without any fallback, and players that do not know gaps would pay for them.
+**A failed try.** The first form gave such gaps to every channel, and also when a URL failed over to a twin encoder with a full window, as a model tester read. Now the title must have a fallback, and the newest number must have gone back: `aTwinEncoderWithAFullWindowGetsNoGaps`.
+
+**Left.** No gaps are added for a restart from 0 or 1 within a channel's first window, for another encoder with nearly the same numbers, or where it would take over 31. Players that do not know gaps would pay for them, even if the fallback were never used.

@@ -15,3 +15,5 @@ Dating every playlist was not built: the manual promises playlists as they were 
 **Tests.** `LiveDatesTest`, and `LiveAdsTest.anUndatedPlaylistKeepsASegmentInCommonThroughAStallOfOneWindow`, which was expected to fail.
 
 **Cost.** 50 bytes a segment in such a playlist and its index; beyond 256 segments only every sixteenth is dated. The dates are those of publishing, to within a few segments.
+
+**On the real programs,** in one run, hls.js and Shaka Player each played ffmpeg's undated ladders of MPEG-TS and of fMP4 on through publishers' stalls of 10.2 and 25 s, and an encoder's restart. The dates of sound and pictures were within 22 ms.

@@ -20,4 +20,6 @@ event may find one left over. Such a rerun reads the encoder's files once, and u
 | No origin in reach has the end | While a keeper is silent, a finished encoder neither leaps nor begins a programme. `publish` exits with 1, and says why. |
 | The publisher died over ten minutes ago, and the encoder has finished since | If it is the same event, the programme is carried on to its end. |
 
+That last fix first leapt where the numbers could not go on, and so dropped the event's start; a model tester found it. An abandoned event now becomes a new programme then, and any leap onto a finished encoder lists all of its playlist.
+
 **Test.** `RerunTest`.

@@ -4,6 +4,7 @@ import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
@@ -446,6 +447,33 @@ class HandoverTest extends ChannelStage {
 
         assertThat(index(current()).playlists().get("900.m3u8"))
                 .containsSubsequence("MEDIA-SEQUENCE:10\n", "900-10.m4s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventWithAStandbyKeepsItsPastThroughACrashOfEveryOriginIfItsPublisherLives(boolean lives) throws Exception {
+        encoder.window = 100;
+        LiveChannel first = onAir(encoder, "top.m3u8", 40);
+        ScriptedEncoder other = encoder("b", 3);
+        publisher(other, "top.m3u8", true);
+        encode(40, HIGH, LOW);
+        running.remove(first);
+
+        cluster.crashedUnder = 0;
+        for (int step = 0; step < 200; step++) {
+            if (step % 20 == 0) {
+                encoder.segment(41 + step / 20, HIGH, LOW);
+                other.segment(3 + step / 20, HIGH, LOW);
+            }
+            pass(STEP_MS);
+            if (lives) {
+                var _ = catchThrowableOfType(TermUnknown.class, () -> first.poll(nowMs));
+            }
+        }
+
+        NavigableMap<Long, Seen> window = window(current(), HIGH);
+        assertThat(window.lastEntry().getValue().content()).isEqualTo(lives ? "a 900 50" : "b 900 12");
+        assertThat(window.containsKey(0L)).isEqualTo(lives);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.hls.FallbackUrl;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -233,6 +235,7 @@ class LiveAdsTest extends CdnStage {
 
     @Test
     void anEncoderThatGoesBackAFewNumbersSharesNoneWithItsFallbackForAnotherFile() throws Exception {
+        cluster.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/tv/"));
         LongFunction<String> again = n -> "t-" + n + ".ts";
         cdn.script = ask -> !ask.name().equals("v.m3u8")
                 ? segment(ask)
@@ -245,6 +248,21 @@ class LiveAdsTest extends CdnStage {
         long source = nowMs / 2000 - WINDOW + 1 - 494;
         long shown = Long.parseLong(playlist("v.m3u8").replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
         assertThat(Math.abs(shown - source)).matches(apart -> apart == 0 || apart > WINDOW);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "-1, true"})
+    void aTwinEncoderWithAFullWindowGetsNoGaps(int behind, boolean hasFallback) throws Exception {
+        if (hasFallback) {
+            cluster.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/tv/"));
+        }
+        cdn.script = ask -> !ask.name().equals("v.m3u8") || nowMs < 1_004_000
+                ? plain(ask, 0)
+                : nowMs < 1_006_000 ? status(503) : ok(window(behind, WINDOW, "", n -> "t-1" + n + ".ts"));
+        start("/v.m3u8");
+        run(8);
+
+        assertThat(playlist("v.m3u8")).contains("DISCONTINUITY", "t-1504.ts").doesNotContain("GAP");
     }
 
     @Test

@@ -6,14 +6,18 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.FallbackUrl;
+import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveChannel;
 import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.server.publish.LiveEnv;
+import hearthcast.server.source.SourceAccess;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -237,7 +241,7 @@ class LiveChangesTest extends ChannelStage {
 
     @Test
     void aTopPlaylistThatBecomesAMediaPlaylistIsFollowedOnceItsVariantsHaveStopped() throws Exception {
-        start(encoder, "top.m3u8", false);
+        startWithoutThreads();
         encode(0, HIGH, LOW);
         for (int segment = 1; segment < 12; segment++) {
             encoder.segment(segment, segment < 6 ? new int[] {HIGH, LOW, 500} : new int[] {500});
@@ -251,13 +255,12 @@ class LiveChangesTest extends ChannelStage {
                     .containsAnyOf("900.m3u8", segment < 6 ? "900.m3u8" : "500-" + segment + ".m4s");
         }
 
-        awaitText("top.m3u8", "500-11.m4s");
         assertThat(text("top.m3u8")).contains("500-11.m4s");
     }
 
     @Test
     void anEncoderThatRestartsWithOneRenditionIsFollowedAfterAMinuteAndBackAgain() throws Exception {
-        start(encoder, "top.m3u8", false);
+        startWithoutThreads();
         for (int segment = 0; segment < 100; segment++) {
             if (segment % 50 < 10) {
                 encoder.ladder(HIGH, LOW);
@@ -269,7 +272,6 @@ class LiveChangesTest extends ChannelStage {
             pass(ScriptedEncoder.SEGMENT_MS);
         }
 
-        awaitText("top.m3u8", "500-99.m4s");
         assertThat(text("top.m3u8")).contains("500-99.m4s");
         assertThat(text("900.m3u8")).contains("900-59.m4s");
         assertThat(track(4)).containsValues("a 500 49", "a 500 99");
@@ -288,5 +290,12 @@ class LiveChangesTest extends ChannelStage {
         encode(12, HIGH);
 
         assertThat(text("900.m3u8")).contains("900-12.m4s");
+    }
+
+    /** So that a new track is listed at once. */
+    private void startWithoutThreads() {
+        Input input = new Input(encoder.manifests("top.m3u8"), SourceAccess.NONE);
+        LiveEnv env = new LiveEnv(InstantSource.system(), Runnable::run);
+        running.add(new LiveChannel(cluster, "tv", input, 3000, false, env, notices::add));
     }
 }

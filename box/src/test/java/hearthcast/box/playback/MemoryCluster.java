@@ -21,6 +21,7 @@ import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.Claim;
 import hearthcast.server.origin.Stocktake;
 import hearthcast.server.origin.Superseded;
+import hearthcast.server.origin.TermUnknown;
 import hearthcast.server.publish.Destination;
 import hearthcast.server.publish.Edition;
 import hearthcast.server.publish.EditionUpload;
@@ -101,6 +102,9 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     private final Set<Integer> takeovers = ConcurrentHashMap.newKeySet();
     public final Map<Integer, FallbackUrl> fallbacks = new ConcurrentHashMap<>();
     public final Played played = new Played();
+    /** The edition that no origin can vouch for. */
+    public volatile int crashedUnder = -1;
+
     public volatile boolean isRestarting;
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
@@ -177,6 +181,11 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
+    public boolean hasFallback(int title) {
+        return fallbacks.containsKey(title);
+    }
+
+    @Override
     public int beginTakeover(String name) {
         int id = begin(name, "", false);
         takeovers.add(id);
@@ -195,7 +204,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     @Override
     public Claim claim(int title) throws IOException {
-        return isOutOfSight != null || sealed.contains(title)
+        return isOutOfSight != null || title == crashedUnder || sealed.contains(title)
                 ? null
                 : new Claim(terms.merge(title, 1, Integer::sum), newest(title));
     }
@@ -226,7 +235,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     @Override
     public boolean closeToClaims(int title, int term) {
-        boolean isLatest = terms.getOrDefault(title, 0) == term;
+        boolean isLatest = title != crashedUnder && terms.getOrDefault(title, 0) == term;
         if (isLatest) {
             sealed.add(title);
         }
@@ -236,6 +245,16 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public void standBy(int title) {
         standbys.merge(title, 1, Integer::sum);
+    }
+
+    @Override
+    public void standDown(int title) {
+        standbys.merge(title, -1, Integer::sum);
+    }
+
+    @Override
+    public boolean haveKeepersCrashed(int title) {
+        return title == crashedUnder;
     }
 
     @Override
@@ -283,6 +302,9 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public void put(SequencedMap<Long, byte[]> segments, int term) throws IOException {
         for (var segment : segments.entrySet()) {
             guard.check(SegmentKey.title(segment.getKey()));
+            if (SegmentKey.title(segment.getKey()) == crashedUnder) {
+                throw new TermUnknown("every origin has crashed");
+            }
             if (failsToStore.test(segment.getKey())) {
                 throw new IOException("the origin is down");
             }

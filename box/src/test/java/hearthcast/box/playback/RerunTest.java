@@ -164,13 +164,36 @@ class RerunTest extends ChannelStage {
         encode(8, HIGH, LOW);
         encoder.end(HIGH, LOW);
 
-        LiveEnv later = new LiveEnv(InstantSource.offset(InstantSource.system(), Duration.ofHours(1)), Runnable::run);
-        Input input = new Input(encoder.manifests("top.m3u8"), SourceAccess.NONE);
-        running.add(new LiveChannel(cluster, "tv", input, 3000, false, later, notices::add));
-        pass(UNTIL_ENDED_MS);
+        runAgainAfter(Duration.ofHours(1));
 
         assertThat(cluster.text("tv/900.m3u8")).contains("900-8.m4s", "ENDLIST");
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 11})
+    void aFinishedEventStaysWholeThoughItsNumbersCannotGoOn(int minutes) throws Exception {
+        encoder.window = 400;
+        for (int segment = 0; segment < 400; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        start(encoder, "top.m3u8", false);
+        pass(5_000);
+        running.clear();
+        cluster.standBy(0);
+        cluster.crashedUnder = 0;
+        encoder.end(HIGH, LOW);
+
+        runAgainAfter(Duration.ofMinutes(minutes));
+
+        assertThat(cluster.text("tv/900.m3u8")).contains("900-0.m4s", "900-399.m4s", "ENDLIST");
+    }
+
+    private void runAgainAfter(Duration time) throws IOException {
+        LiveEnv later = new LiveEnv(InstantSource.offset(InstantSource.system(), time), Runnable::run);
+        Input input = new Input(encoder.manifests("top.m3u8"), SourceAccess.NONE);
+        running.add(new LiveChannel(cluster, "tv", input, 3000, false, later, notices::add));
+        pass(UNTIL_ENDED_MS);
     }
 
     private Title record(String manifest, int segments) throws IOException {

@@ -21,9 +21,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,15 +44,17 @@ class SuccessionTest extends ChannelStage {
 
     SuccessionTest() throws IOException {}
 
-    /** {@code -DfirstSeed=7 -DlastSeed=1006} runs others. */
-    static IntStream seeds() {
-        return IntStream.rangeClosed(Integer.getInteger("firstSeed", 1), Integer.getInteger("lastSeed", 6));
+    /** Each with an encoder that restarts at once, and one that is down for a while. {@code -DfirstSeed=7 -DlastSeed=1006} runs others. */
+    static Stream<Arguments> seeds() {
+        return IntStream.rangeClosed(Integer.getInteger("firstSeed", 1), Integer.getInteger("lastSeed", 6))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, 0), Arguments.of(seed, 3)));
     }
 
     /** Each act of 20 segments has pictures, then a slate, gaps or a restart. The publisher is replaced in all but the restarts. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void throughLagLoopsGapsRestartsAndTakeoversPlayersGetEachSegmentOnce(int seed) throws Exception {
+    void throughLagLoopsGapsRestartsAndTakeoversPlayersGetEachSegmentOnce(int seed, int segmentsDown) throws Exception {
         Random random = new Random(seed);
         String[] made = new String[180];
         int[] runStart = new int[made.length];
@@ -80,6 +84,9 @@ class SuccessionTest extends ChannelStage {
 
         replacePublisher(input, false);
         for (int n = 0; n < made.length; n++) {
+            for (int down = 0; n > 0 && runStart[n] == n && down < segmentsDown; down++) {
+                play(played);
+            }
             newest = n;
             if (replaces[n]) {
                 replacePublisher(input, random.nextBoolean());

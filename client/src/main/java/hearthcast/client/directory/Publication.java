@@ -30,8 +30,8 @@ public record Publication(
         return new Publication(name, fingerprint, inPlace, atMs, other, standbys);
     }
 
-    public Publication withAnotherStandby() {
-        return new Publication(name, fingerprint, inPlace, atMs, nonce, standbys + 1);
+    public Publication withMoreStandbys(int more) {
+        return new Publication(name, fingerprint, inPlace, atMs, nonce, Math.max(0, standbys + more));
     }
 
     /** Whether this upload is of the draft's package. One without a nonce cannot go on with what has one. */

@@ -83,7 +83,8 @@ final class CatalogRules {
                 first = begin(new Publication(begin.name(), begin.fingerprint(), begin.inPlace(), nowMs)
                         .withNonce(begin.nonce()));
             case Command.Publish(Title title, var _) -> publish(title, nowMs);
-            case Command.StandBy(int edition) -> countStandby(edition, nowMs);
+            case Command.StandBy(int edition) -> countStandbys(edition, 1, nowMs);
+            case Command.StandDown(int edition) -> countStandbys(edition, -1, nowMs);
             case Command.End(int edition) -> end(edition);
             case Command.Discard(List<Integer> ids) ->
                 eraseUnlisted(ids, id -> !page(id).withdrawn().containsKey(id));
@@ -243,14 +244,14 @@ final class CatalogRules {
         }
     }
 
-    private void countStandby(int edition, long nowMs) {
+    private void countStandbys(int edition, int more, long nowMs) {
         Title title = page(edition).titles().get(edition);
         if (title == null) {
             throw new BadInput("title id " + edition + " has been unpublished or replaced");
         }
         Publication loaded = new Publication(title.name(), "", false, nowMs);
         Map<Integer, Publication> publications = edit(edition).publications;
-        publications.put(edition, publications.getOrDefault(edition, loaded).withAnotherStandby());
+        publications.put(edition, publications.getOrDefault(edition, loaded).withMoreStandbys(more));
     }
 
     /** Also true once it is listed, since the answer may have been lost. */

@@ -124,6 +124,9 @@ sealed interface Command {
     /** Counts a publisher that may take this live edition over from now on, with no further word to control. */
     record StandBy(int edition) implements OfCatalog {}
 
+    /** Takes a {@link StandBy} back, for a publisher that has never claimed the edition. */
+    record StandDown(int edition) implements OfCatalog {}
+
     /** This live edition's programme is over, so no audience is expected for it any more. */
     record End(int edition) implements OfCatalog {}
 

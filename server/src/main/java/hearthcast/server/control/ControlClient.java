@@ -147,6 +147,11 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.StandBy(edition));
     }
 
+    /** Takes that back. */
+    public long standDown(int edition) throws IOException {
+        return change(new Command.StandDown(edition));
+    }
+
     /** Publishes many titles under ids of the caller's choosing, a batch at a time. Safe to repeat. */
     public long load(List<Title> titles) throws IOException {
         List<Title> batch = new ArrayList<>();

@@ -263,14 +263,24 @@ public final class OriginClient implements AutoCloseable {
 
     /** Whether all of a live edition's keepers in reach have restarted cleanly, and have had no index of it since. */
     public boolean areRestarting(int title) throws InterruptedIOException {
+        List<Fence.Word> words = wordsIfNoneVouches(title);
+        return !words.isEmpty() && words.stream().allMatch(word -> word.runs().size() > 1);
+    }
+
+    /** The same, but one of them had not stopped cleanly. */
+    public boolean haveCrashed(int title) throws InterruptedIOException {
+        return wordsIfNoneVouches(title).stream().anyMatch(word -> word.runs().size() == 1);
+    }
+
+    private List<Fence.Word> wordsIfNoneVouches(int title) throws InterruptedIOException {
         String path = OriginRoutes.TERM + "?title=" + title;
         try {
-            return onEachUnstuck(keepers(title), origin -> word(origin, "GET", path)).stream()
-                    .allMatch(word -> !word.vouches() && word.runs().size() > 1);
+            List<Fence.Word> words = onEachUnstuck(keepers(title), origin -> word(origin, "GET", path));
+            return words.stream().anyMatch(Fence.Word::vouches) ? List.of() : words;
         } catch (InterruptedIOException e) {
             throw e;
         } catch (IOException | BadInput _) {
-            return false;
+            return List.of();
         }
     }
 

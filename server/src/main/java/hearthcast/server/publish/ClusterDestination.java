@@ -152,6 +152,12 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public boolean hasFallback(int title) {
+        Listing last = control.lastListing();
+        return last != null && last.pageOf(title).fallbacks().containsKey(title);
+    }
+
+    @Override
     public int beginTakeover(String name) throws IOException {
         return drawLive(name, () -> Publication.TAKEOVER + UUID.randomUUID());
     }
@@ -208,6 +214,16 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     @Override
     public void standBy(int title) throws IOException {
         control.standBy(title);
+    }
+
+    @Override
+    public void standDown(int title) throws IOException {
+        control.standDown(title);
+    }
+
+    @Override
+    public boolean haveKeepersCrashed(int title) throws IOException {
+        return origins.haveCrashed(title);
     }
 
     @Override

@@ -49,6 +49,9 @@ public interface Destination {
         return false;
     }
 
+    /** By control's last word, for which it does not wait. */
+    boolean hasFallback(int title);
+
     /** An id for an edition in which a standby carries a channel on. */
     int beginTakeover(String name) throws IOException;
 
@@ -80,6 +83,12 @@ public interface Destination {
 
     /** Has control count this publisher among those that may claim a listed edition and write it. */
     void standBy(int title) throws IOException;
+
+    /** Takes that back. Not safe to repeat. */
+    void standDown(int title) throws IOException;
+
+    /** Whether a live edition's keepers in reach have all restarted, and not all cleanly, so that nobody can claim it. */
+    boolean haveKeepersCrashed(int title) throws IOException;
 
     /** How many control has counted, up to this call. */
     int standbys(int title) throws IOException;

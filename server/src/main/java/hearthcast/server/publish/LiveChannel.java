@@ -53,6 +53,9 @@ public final class LiveChannel {
     /** How long the rest of them get to start, if a leap would drop a long past. */
     private static final long RETURN_MS = 30_000;
 
+    /** The same for standbys to tell control, after a crash of the origins, that they have written nothing. */
+    private static final long STAND_DOWN_MS = 6_000;
+
     private static final long WATCH_EVERY_MS = 100;
     private static final long WARN_EVERY_MS = 10_000;
     private static final long LEAST_GRACE_MS = 250;
@@ -196,7 +199,11 @@ public final class LiveChannel {
                     && current.live()
                     && !news.isForeign
                     && (news.isTakeover || current.id() == idOf(news.asked))) {
-                rivals.join(current.id());
+                if (rivals.isWaitingFor(current.id()) && destination.haveKeepersCrashed(current.id())) {
+                    rivals.standDown(current.id());
+                } else {
+                    rivals.join(current.id());
+                }
             }
         } catch (BadInput e) {
             refusal = listed == null ? e : null;
@@ -278,7 +285,9 @@ public final class LiveChannel {
                     : !destination.newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
             // A leap also drops a lost window, but would stop ffmpeg's reader of an MPD.
             boolean mustLeap = rivals.ifUncontested(idOf(title)) == null || (isLost && !stream.hasMpd());
-            if (mustLeap && e.mayPass() && nowMs - doubtedMs < RETURN_MS && stream.keepsPast(2 * RETURN_MS)) {
+            if (mustLeap
+                    && nowMs - doubtedMs < (e.mayPass() ? RETURN_MS : STAND_DOWN_MS)
+                    && stream.keepsPast(2 * RETURN_MS)) {
                 throw e;
             }
             int edition = destination.beginTakeover(name);
@@ -563,7 +572,12 @@ public final class LiveChannel {
         String notice = "%s has stood still for %.1f s; taking over".formatted(name, (double) (nowMs - sinceMs) / 1000);
         Spare fresh = spare;
         try {
-            rivals.join(watched.id());
+            if (nowMs - sinceMs < 2 * STAND_DOWN_MS
+                    && stream.keepsPast(2 * RETURN_MS)
+                    && destination.haveKeepersCrashed(watched.id())) {
+                return; // If the other publisher is alive, it can go on with the past.
+            }
+            rivals.beforeClaim(watched.id());
             Claim claim = fresh == null && !leaps ? destination.claim(watched.id()) : null;
             if (claim == null && fresh == null) {
                 askForEdition(watched.id(), nowMs);

@@ -127,6 +127,11 @@ final class LiveStart {
         Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
         if (after == null) {
             requireNoHiddenEnd();
+            if (finishesEvent) {
+                // Nobody is watching any more, and a new programme has all that the encoder lists.
+                finishesEvent = false;
+                return startOver();
+            }
             leaps = true;
             return adopt(from, nowMs);
         }
@@ -137,10 +142,14 @@ final class LiveStart {
         } catch (Superseded _) {
             // A second seal could drive the same standby ahead of it again.
             leaps = true;
-            running = null;
-            stream = streams.get();
-            return null;
+            return startOver();
         }
+    }
+
+    private @Nullable Title startOver() {
+        running = null;
+        stream = streams.get();
+        return null;
     }
 
     /** Null if players may have had, or may yet get, other segments under the numbers that follow the adopted index. */
@@ -176,9 +185,10 @@ final class LiveStart {
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
+        // A leap drops the past, which a recording then gets again from its encoder.
+        long missedMs = leaps && stream.source().hasEnded() ? Long.MAX_VALUE : Leap.ageMs(from.index, calendar);
         stream = streams.get();
-        Adoption adoption = new Adoption(
-                from.index, Leap.ageMs(from.index, calendar), leaps ? new Leap(calendar, from.index, false) : null);
+        Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
         return null;
     }

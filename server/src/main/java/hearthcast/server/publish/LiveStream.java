@@ -317,6 +317,7 @@ public final class LiveStream {
         if (ended) {
             return false;
         }
+        live.hasFallback = destination.hasFallback(listing().title().id());
         if (!live.files.knowsStock()) {
             live.files.onStock(
                     term == 0 ? Set.of() : destination.stock(listing().title().id()));

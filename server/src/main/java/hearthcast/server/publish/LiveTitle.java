@@ -54,6 +54,8 @@ final class LiveTitle {
     /** Whether it has playlists of sound beside its pictures, and the encoder dates none. */
     volatile boolean needsDates;
 
+    volatile boolean hasFallback;
+
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Place, Long> offsetsOfRungs = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();

@@ -761,8 +761,14 @@ final class LiveWindow {
                 count = landing.discontinuities();
             }
             if (last != null && restarted && !jumps) {
-                boolean hasGoneBack = sourceSequence > 1 && sourceSequence < sequence && hasTaken;
-                long ahead = hasGoneBack ? title.seams.clearance(count, sequence - sourceSequence, length) : 0;
+                boolean hasGoneBack = hasTaken
+                        && sourceSequence > 1
+                        && source.number("EXT-X-MEDIA-SEQUENCE")
+                                        + source.segments().size()
+                                <= last.sourceSequence;
+                long ahead = hasGoneBack && title.hasFallback
+                        ? title.seams.clearance(count, sequence - sourceSequence, length)
+                        : 0;
                 fillers = fillersAfter(last, sourceSequence + ahead);
                 sequence += fillers.size();
             }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Rivals {
     private final Destination destination;
     private final Set<Integer> counted = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> claimed = ConcurrentHashMap.newKeySet();
     private final Set<Integer> written = ConcurrentHashMap.newKeySet();
 
     Rivals(Destination destination) {
@@ -21,6 +22,23 @@ final class Rivals {
     }
 
     /** On return this publisher may claim the edition. Its first publisher always may. */
+    void beforeClaim(int edition) throws IOException {
+        claimed.add(edition);
+        join(edition);
+    }
+
+    /** Only a standby itself knows that it has never claimed an edition. Its word spares the publisher a leap. */
+    synchronized void standDown(int edition) throws IOException {
+        // In this order, so that a claim either is seen here or has itself counted anew.
+        if (counted.remove(edition)) {
+            if (claimed.contains(edition)) {
+                counted.add(edition);
+            } else {
+                destination.standDown(edition);
+            }
+        }
+    }
+
     void join(int edition) throws IOException {
         if (!written.contains(edition) && !counted.contains(edition)) {
             count(edition);
@@ -32,6 +50,10 @@ final class Rivals {
             destination.standBy(edition);
             counted.add(edition);
         }
+    }
+
+    boolean isWaitingFor(int edition) {
+        return !written.contains(edition) && !claimed.contains(edition);
     }
 
     void onWriting(int edition) {

@@ -59,6 +59,8 @@ class ControlStateTest {
         Title early = title(begin("tv", ""), "tv");
         Title late = title(begin("tv", ""), "tv");
         run(new Command.StandBy(first));
+        run(new Command.StandBy(first));
+        run(new Command.StandDown(first));
         Command knowing = new Command.Publish(early, Optional.of(new Predecessor(first, 1)));
 
         assertThat(run(new Command.Publish(early, Optional.of(new Predecessor(first, 0))))

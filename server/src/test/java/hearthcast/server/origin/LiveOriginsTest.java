@@ -181,12 +181,14 @@ class LiveOriginsTest {
         cluster.start(0);
         publisher = cluster.reopen(publisher, tv);
         eventually("it is seen to restart", () -> publisher.areRestarting(tv));
+        assertThat(publisher.haveCrashed(tv)).isFalse();
 
         cluster.stop(0);
         Files.delete(cluster.data(0, CLEAN_STOP));
         cluster.start(0);
         publisher = cluster.reopen(publisher, tv);
         assertThat(publisher.areRestarting(tv)).isFalse();
+        eventually("it is seen to have crashed", () -> publisher.haveCrashed(tv));
     }
 
     @Test
