@@ -36,6 +36,7 @@ public final class Gateway implements AutoCloseable {
     private static final Duration READ_AHEAD = Duration.ofSeconds(32);
 
     private static final int MAX_CONNECTIONS = 256;
+    private static final int SAVE_PLAYERS_S = 5;
 
     /** Left to itself, the kernel would hold megabytes for each player that has stopped reading. */
     private static final int SEND_BUFFER_BYTES = 128 << 10;
@@ -53,6 +54,7 @@ public final class Gateway implements AutoCloseable {
         InetSocketAddress listen = settings.listen();
         fetcher.readAhead(READ_AHEAD);
         reloaders = new Reloaders(playersFile, System::nanoTime);
+        var _ = loop.scheduleWithFixedDelay(reloaders::save, SAVE_PLAYERS_S, SAVE_PLAYERS_S, TimeUnit.SECONDS);
         responder = new Responder(fetcher, pilot, settings, reloaders);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)

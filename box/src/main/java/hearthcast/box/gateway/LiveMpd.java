@@ -52,6 +52,10 @@ final class LiveMpd {
                     (double) (end - number(template, OFFSET)) * 1000 / (double) number(template, "timescale"));
         }
 
+        Stream<String> initializations() {
+            return templates().map(one -> one.getAttribute("initialization"));
+        }
+
         /** Those of sound and pictures, if it says which they are. Subtitles and thumbnails may come minutes apart. */
         private Stream<Element> played() {
             return templates().anyMatch(Period::isPlayed) ? templates().filter(Period::isPlayed) : templates();

@@ -61,10 +61,12 @@ final class Reloaders {
     private final LongSupplier clockNs;
     private final @Nullable ReloadersFile file;
     private Set<ReloadersFile.Row> saved = Set.of();
+    private long savedNs;
 
     /** A client was not away while its box was, so the time of those in the file starts afresh. */
     Reloaders(@Nullable Path path, LongSupplier clockNs) {
         this.clockNs = clockNs;
+        savedNs = clockNs.getAsLong();
         file = path == null ? null : new ReloadersFile(path);
         if (file != null) {
             saved = Set.copyOf(file.read());
@@ -82,7 +84,8 @@ final class Reloaders {
         }
     }
 
-    private synchronized void save() {
+    /** To be called every few seconds too, so that a power cut finds no client in the file that has left. */
+    synchronized void save() {
         visits.values().removeIf(visit -> clockNs.getAsLong() - visit.untilNs > 0);
         Set<ReloadersFile.Row> rows = new HashSet<>();
         visits.forEach((key, visit) -> {
@@ -90,7 +93,9 @@ final class Reloaders {
                 rows.add(new ReloadersFile.Row(key, visit.programme, visit.habit, visit.awayNs));
             }
         });
-        if (file != null && !rows.equals(saved)) {
+        boolean isDue = !rows.isEmpty() && clockNs.getAsLong() - savedNs > ReloadersFile.RENEWAL.toNanos();
+        if (file != null && (isDue || !rows.equals(saved))) {
+            savedNs = clockNs.getAsLong();
             saved = rows;
             file.writeSoon(List.copyOf(rows));
         }

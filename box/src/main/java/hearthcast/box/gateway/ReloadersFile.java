@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,12 @@ final class ReloadersFile {
     /** Spares a box's flash if a client has a new token for every request. */
     private static final Duration BETWEEN_WRITES = Duration.ofSeconds(5);
 
+    /** The file's date says when its clients were last seen, so it is written this often while there are any. */
+    static final Duration RENEWAL = Duration.ofMinutes(1);
+
+    /** Allows for a restart. No player waits through a longer outage. */
+    private static final Duration OLDEST = RENEWAL.plusMinutes(2);
+
     record Row(Reloaders.Key key, long programme, Reloaders.Habit habit, long awayNs) {}
 
     private final Path file;
@@ -33,6 +40,10 @@ final class ReloadersFile {
     List<Row> read() {
         try {
             return Files.exists(file)
+                            && Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now())
+                                            .abs()
+                                            .compareTo(OLDEST)
+                                    < 0
                     ? List.of(Json.MAPPER.readValue(Files.readAllBytes(file), Row[].class))
                     : List.of();
         } catch (IOException | RuntimeException e) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,15 +118,25 @@ record Rungs(Title title, TitleIndex index) {
         return oldest.isEmpty() || !hasAssetLeft() ? oldest : null;
     }
 
-    /** A file stays in the index for as long as the segments that left with it. */
+    /** A file stays in the index for as long as the segments that left with it. An MPD has names of its own for the same pieces. */
     private boolean hasAssetLeft() {
-        Set<String> named = index.playlists().entrySet().stream()
-                .flatMap(playlist -> PlaylistLine.split(playlist.getValue()).stream()
-                        .map(line -> resolve(playlist.getKey(), Objects.requireNonNullElse(line.uri(), ""))))
+        Set<Long> current = index.playlists().entrySet().stream()
+                .flatMap(manifest -> namesIn(manifest.getKey(), manifest.getValue()))
+                .flatMap(name -> index.files().getOrDefault(name, List.of()).stream())
+                .map(piece -> piece.key(title.id()))
                 .collect(Collectors.toSet());
-        return index.files().entrySet().stream()
-                .anyMatch(file -> !named.contains(file.getKey())
-                        && file.getValue().stream().anyMatch(piece -> piece.track() < TrackLayout.FIRST_MEDIA_TRACK));
+        return index.files().values().stream()
+                .flatMap(List::stream)
+                .anyMatch(piece ->
+                        piece.track() < TrackLayout.FIRST_MEDIA_TRACK && !current.contains(piece.key(title.id())));
+    }
+
+    /** Of an MPD, only its last period's initialisations. An earlier one's may be a map that a playlist has dropped. */
+    private static Stream<String> namesIn(String path, String text) {
+        Stream<String> uris = TitleIndex.isMpd(text)
+                ? new LiveMpd(text).periods().getLast().initializations()
+                : PlaylistLine.split(text).stream().map(line -> Objects.requireNonNullElse(line.uri(), ""));
+        return uris.map(uri -> resolve(path, uri));
     }
 
     private boolean beginsOn(int track, String playlist, String text) {

@@ -10,7 +10,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +61,27 @@ class ReloadersTest {
 
         reloaders = new Reloaders(file, () -> nowNs);
         assertThat(recalled("tv")).isEmpty();
+    }
+
+    @Test
+    void itIsForgottenIfItsBoxStartsLongAfterItWasLastSeen(@TempDir Path dir) throws Exception {
+        Path file = dir.resolve("players.json");
+        FileTime longAgo = FileTime.from(Instant.now().minusSeconds(600));
+        Reloaders before = new Reloaders(file, () -> nowNs);
+        before.onFound(from("tv"), programme(1), RUNNING);
+        before.close();
+        Files.setLastModifiedTime(file, longAgo);
+
+        reloaders = new Reloaders(file, () -> nowNs);
+        assertThat(recalled("tv")).isEmpty();
+
+        for (int reload = 0; reload < 4; reload++) {
+            pass(20);
+            before.onFound(from("tv"), programme(1), RUNNING);
+        }
+        before.close();
+        reloaders = new Reloaders(file, () -> nowNs);
+        assertThat(recalled("tv")).as("had it gone on watching").isEqualTo("1");
     }
 
     private String recalled(String address) {

@@ -13,6 +13,7 @@ import hearthcast.server.format.Framing;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveEnv;
 import hearthcast.server.publish.LiveStream;
+import hearthcast.server.source.SourceAccess;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.nio.file.Files;
@@ -147,6 +148,28 @@ class AutoStreamTest {
         assertThat(cluster.text("tv/v0/index.m3u8")).doesNotContain("init_0");
         assertThat(cluster.get("tv/v0/3.seg").statusCode()).isEqualTo(200);
         assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void anMpdsInitializationIsNotTakenForOneThatHasLeft() throws Exception {
+        encode(2 * SEGMENTS, MP4 + " -hls_flags omit_endlist");
+        Files.write(folder.resolve("other.mp4"), files("v0/init_0.mp4", "v1/init_1.mp4"));
+        Files.write(folder.resolve("0.m4s"), files("v0/7.seg"));
+        Path mpd = Files.writeString(folder.resolve("top.mpd"), """
+                <MPD type='dynamic' availabilityStartTime='2026-01-01T00:00:00Z' minimumUpdatePeriod='PT1S'>
+                <Period id='p'><AdaptationSet contentType='video'><Representation id='v' bandwidth='1000'>
+                <SegmentTemplate initialization='other.mp4' media='$Time$.m4s'><SegmentTimeline><S t='0' d='1'/></SegmentTimeline>
+                </SegmentTemplate></Representation></AdaptationSet></Period></MPD>""");
+        listMp4(0);
+        Input both = new Input(List.of(folder.resolve("master.m3u8").toString(), mpd.toString()), SourceAccess.NONE);
+        LiveStream stream = new LiveStream(both, 60_000, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        stream.poll(cluster, 1_000_000);
+        listMp4(1);
+        stream.poll(cluster, 1_001_000);
+
+        assertThat(cluster.text("tv/v0/index.m3u8")).doesNotContain("0.seg");
+        assertThat(cluster.get("tv/v0/hearthcast-auto-0.seg").body()).isEqualTo(files("v0/init_0.mp4", "v0/0.seg"));
     }
 
     @Test
