@@ -4,7 +4,7 @@ Both were found by reading, during [the work that was never released](../unrelea
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
-| A segment that had just left its playlist came with another's initialisation. | It took the oldest map that was still listed. | It gets 404 if a map may have left with it. | `aSegmentThatHasLeftWithItsInitializationGetsNoOther` |
+| A segment that had just left its playlist came with another's initialisation. | It took the oldest map that was still listed. | If a map may have left with it, the playlist that was served before tells, or else it gets 404. | `aSegmentThatHasLeftWithItsInitializationGetsNoOther` |
 | Another moment of the programme was played. | Rungs were compared by the encoder's numbers, and mixed by their own sequence. Rungs with no number in common were never found unfit, and a later run that fitted cleared them all. | `LiveMixing` compares them by sequence. | `rungsThatWereOutOfStepAreNotMixedThoughTheirNextRunFits` |
 
 As first ported, any MPD's initialisation passed for a map that had left, as a model tester read. `anMpdsInitializationIsNotTakenForOneThatHasLeft` shows that.

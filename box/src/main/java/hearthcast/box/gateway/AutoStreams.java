@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds automatic streams to what was published. Such a stream has URLs of its own, and each of its segments is the best rung
@@ -33,6 +34,9 @@ final class AutoStreams {
                 Rungs rungs = rungs(title, request);
                 return new Found.Text(
                         AutoPlaylists.top(document, target.path(), rungs, request.player(), !isAuto), query);
+            }
+            if (isAuto && title.live() && document.text().contains(Rungs.MAP)) {
+                titles.open(title).mixture().onShown(rungs(title, request));
             }
             return isAuto && !document.isXml()
                     ? new Found.Text(
@@ -72,7 +76,7 @@ final class AutoStreams {
                     ? top.pieces()
                     : Objects.requireNonNull(rungs.index().files().get(lower));
             List<Piece> map = titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
-                    ? rungs.initialization(pieces.getFirst().track(), lower == null ? name : lower)
+                    ? initialization(rungs, pieces.getFirst().track(), lower == null ? name : lower)
                     : List.of();
             if (map == null) {
                 return new Found.Nothing("this segment has left the live window");
@@ -86,6 +90,12 @@ final class AutoStreams {
                     initialization.toByteArray(),
                     new AtomicReference<>(best));
         }
+    }
+
+    private @Nullable List<Piece> initialization(Rungs now, int track, String name) {
+        List<Piece> map = now.initialization(track, name);
+        Rungs before = map == null ? titles.open(now.title()).mixture().shownBefore() : null;
+        return before != null && before.lists(name) ? before.initialization(track, name) : map;
     }
 
     /** One rung's encoder may have stopped. The player's reloads may have brought a newer index since it asked. */

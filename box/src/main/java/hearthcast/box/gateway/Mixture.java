@@ -1,10 +1,12 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.hls.Piece;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an edition's automatic streams have been given. The gateway cannot tell which rung a player had last, so every segment of
@@ -20,6 +22,24 @@ final class Mixture {
     private final Map<Integer, Integer> lastLower = new HashMap<>();
 
     private final SequencedSet<Place> unmixed = new LinkedHashSet<>();
+
+    private SoftReference<@Nullable Rungs> shown = new SoftReference<>(null);
+    private SoftReference<@Nullable Rungs> shownBefore = shown;
+
+    /** A live MP4 playlist is written from these. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void onShown(Rungs rungs) {
+        Rungs last = shown.get();
+        if (last == null || last.index() != rungs.index()) {
+            shownBefore = shown;
+            shown = new SoftReference<>(rungs);
+        }
+    }
+
+    /** They tell the map of a segment that has just left its playlist. */
+    synchronized @Nullable Rungs shownBefore() {
+        return shownBefore.get();
+    }
 
     /** Notes that this segment of a top rung is being sent, or a lower rung's in its place. */
     synchronized boolean needsInitialization(Piece top, boolean isSeamless, boolean isLower) {

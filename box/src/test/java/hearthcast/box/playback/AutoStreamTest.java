@@ -147,6 +147,10 @@ class AutoStreamTest {
 
         assertThat(cluster.text("tv/v0/index.m3u8")).doesNotContain("init_0");
         assertThat(cluster.get("tv/v0/3.seg").statusCode()).isEqualTo(200);
+        assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").body())
+                .as("by the playlist before")
+                .isEqualTo(files("v0/init_0.mp4", "v0/3.seg"));
+        cluster.restartGateway();
         assertThat(cluster.get("tv/v0/hearthcast-auto-3.seg").statusCode()).isEqualTo(404);
     }
 
