@@ -250,6 +250,35 @@ class CdnTest {
                 .hasMessageContainingAll("a.ts", "web page");
     }
 
+    @Test
+    void aTokenIsRenewedFromAListingThatHasGainedAnAd() throws Exception {
+        AtomicInteger token = new AtomicInteger(1);
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? ok(playlist(token.get() == 1 ? "" : "#EXTINF:2,\nad/a.ts\n", "a.ts?token=" + token))
+                : ask.query().equals("token=" + token) ? ok(media(ask.path())) : status(403);
+        List<String> top = List.of(cdn.url("/v.m3u8").toString());
+        Edition edition = new Edition(new Input(top, cdn.access(), Input.Flag.PUBLIC_URLS, Input.Flag.SOURCE_VARIES));
+        token.incrementAndGet();
+        new EditionUpload(cluster, (_, _) -> {}).publish(edition, "show");
+
+        assertThat(cluster.text("show/a.ts")).isEqualTo(media("/a.ts"));
+    }
+
+    @Test
+    void aPlaylistsUrlMayWorkOnlyOnce() throws Exception {
+        cdn.script = ask -> !ask.name().equals("v.m3u8")
+                ? ok(media("video"))
+                : cdn.count("v.m3u8") == 1 ? ok(playlist("", "a.ts")) : status(410);
+        publish("/v.m3u8");
+
+        assertThat(cluster.text("show/a.ts")).isEqualTo(media("video"));
+    }
+
+    @Test
+    void anUnderscoreInAHostsNameIsNamedAsTheCause() {
+        assertThatThrownBy(() -> Input.url("http://my_cdn.invalid/v.m3u8")).hasMessageContaining("underscore");
+    }
+
     /** Any other file holds its own path. */
     private void serve(Map<String, String> files) {
         cdn.script = ask -> ok(files.getOrDefault(ask.path(), media(ask.path())));

@@ -441,6 +441,16 @@ class LiveCdnTest extends CdnStage {
     }
 
     @Test
+    void oneBadReadOfATopPlaylistDelaysTheStartOnlyUntilTheNext() throws Exception {
+        cdn.script = ask -> !ask.name().equals("top.m3u8")
+                ? plain(ask, 0)
+                : ok(cdn.count("top.m3u8") == 1 ? "#EXTM3U\n" : "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n");
+        startWhenReady("/top.m3u8");
+
+        assertThat(nowMs - START_MS).isLessThan(2000);
+    }
+
+    @Test
     void anErrorTextIsNoInitialization() throws Exception {
         cdn.script = ask -> switch (ask.name()) {
             case "v.m3u8" -> ok(window(0, WINDOW, "#EXT-X-MAP:URI=\"init\"\n", n -> "s-" + n + ".m4s"));

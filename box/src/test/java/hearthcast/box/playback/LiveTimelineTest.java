@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.w3c.dom.Element;
 
@@ -360,6 +361,51 @@ class LiveTimelineTest {
 
         assertThat(played("video")).doesNotHaveDuplicates().endsWith("/a/video-100010.m4s");
         assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void norIsOneThatLagsAsAnotherPublisherTakesOver() throws Exception {
+        serve(() -> mpd(period(
+                "p",
+                set(
+                        "video",
+                        nowMs > 100_005_000 && nowMs < 100_009_000
+                                ? runs(99_990, 100_000, s -> s)
+                                : timeline(s -> s)))));
+        start("a", false);
+        pass(4);
+        running.clear();
+        pass(1);
+        start("a", false);
+        pass(6);
+
+        assertThat(played("video")).doesNotHaveDuplicates().endsWith("/a/video-100008.m4s");
+        assertThat(seen().periods()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"403, false, 15", "403, true, 90", "200, false, 15", "200, true, 90"})
+    void aManifestThatIsDeniedOrEmptyIsWaitedForLikeOneThatIsMissing(int code, boolean standby, int seconds)
+            throws Exception {
+        cdn.script = _ -> Cdn.status(code);
+        start("a", standby);
+        pass(seconds);
+        serve(() -> mpd(period("p", set("video", timeline(s -> s)))));
+        pass(10);
+
+        assertThat(played("video")).isNotEmpty();
+    }
+
+    @Test
+    void aSegmentThatOneServerLacksForAMomentLeavesNoGap() throws Exception {
+        files = ask -> ask.name().equals("video-100000.m4s") && cdn.count(ask.name()) == 1
+                ? Cdn.status(404)
+                : ok(media(ask.path()));
+        serve(() -> mpd(period("p", set("video", runs(99_996, nowMs / 4000 * 4, s -> s)))));
+        start("a", false);
+        pass(6);
+
+        assertThat(played("video")).contains("/a/video-100000.m4s", "/a/video-100002.m4s");
     }
 
     @Test

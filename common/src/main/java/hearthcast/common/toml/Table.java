@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +29,7 @@ public final class Table {
     private static final double FASTEST_MBPS = 1e9;
     private static final int MOST_FILE_BYTES = 4 << 20;
     private static final int MOST_SHOWN_CHARS = 60;
+    private static final Pattern ODD = Pattern.compile("[`\\r\\p{Cf}\\p{Pi}\\p{Pf}\\p{Z}&&[^ ]]");
 
     private final JsonNode node;
     private final KeyLines source;
@@ -67,8 +70,22 @@ public final class Table {
         } catch (JacksonException e) {
             TokenStreamLocation at = e.getLocation();
             String line = at == null || at.getLineNr() < 1 ? "" : " at line " + at.getLineNr();
-            throw new BadInput(source + ": not valid TOML" + line + ": " + e.getOriginalMessage(), e);
+            throw new BadInput(
+                    source + ": not valid TOML" + line + ": " + e.getOriginalMessage()
+                            + (at == null ? "" : oddityIn(text, at.getLineNr())),
+                    e);
         }
+    }
+
+    /** Names what a line may have picked up unseen from a web page or an editor. */
+    private static String oddityIn(String text, int line) {
+        return Stream.of(text.split("\r?\n"))
+                .skip(Math.max(0, line - 1))
+                .limit(1)
+                .flatMap(one -> ODD.matcher(one).results())
+                .map(odd -> "; the line has a " + Character.getName(odd.group().codePointAt(0)))
+                .findFirst()
+                .orElse("");
     }
 
     /** Refuses any key but these, which are separated by spaces. Called first, so that a misspelling is named. */

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -100,8 +101,13 @@ public final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            Map<String, Double> requests = PopularityFile.read(file);
-            List<Title> titles = control.listing().titles();
+            Map<String, Double> read = PopularityFile.read(file);
+            Listing listing = control.listing();
+            Map<String, Double> requests = new LinkedHashMap<>();
+            for (var row : read.entrySet()) {
+                requests.merge(TitleNames.in(listing, row.getKey()), row.getValue(), Double::sum);
+            }
+            List<Title> titles = listing.titles();
             Map<String, Double> shares = new HashMap<>();
             titles.forEach(title -> shares.put(title.name(), requests.getOrDefault(title.name(), 0.0)));
             double total = shares.values().stream().mapToDouble(count -> count).sum();
@@ -127,7 +133,8 @@ public final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            return spreadToPlayers(control, control.unpublish(title), "Unpublished " + title + ".");
+            return spreadToPlayers(
+                    control, control.unpublish(TitleNames.among(control::knows, title)), "Unpublished " + title + ".");
         }
     }
 
@@ -143,8 +150,9 @@ public final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
+            title = TitleNames.among(one -> control.knows(one) || Files.exists(noteOf(cluster, one)), title);
             // Control forgets a purged name, so only this note tells a repeat from a mistyped name.
-            Path note = cluster.path().resolve("purge-" + Sha256.hex(title.getBytes(UTF_8)) + ".unfinished");
+            Path note = noteOf(cluster, title);
             if (control.knows(title)) {
                 update(note, INCOMPLETE); // Control may store the purge, and its answer be lost.
             }
@@ -157,6 +165,10 @@ public final class CatalogCommands {
                 update(note, DONE);
             }
             return status;
+        }
+
+        private static Path noteOf(ClusterDir cluster, String title) {
+            return cluster.path().resolve("purge-" + Sha256.hex(title.getBytes(UTF_8)) + ".unfinished");
         }
 
         private void update(Path note, int status) {

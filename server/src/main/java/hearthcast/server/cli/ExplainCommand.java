@@ -59,7 +59,7 @@ public final class ExplainCommand extends OperatorCommand {
     }
 
     private void explainTitle(AdminClient client, Listing listing, String wanted) {
-        Title title = listing.titleNamed(wanted);
+        Title title = listing.titleNamed(TitleNames.in(listing, wanted));
         if (title == null) {
             say("No title named '" + wanted + "' is published, so every request for it is refused.");
             return;

@@ -21,6 +21,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -127,6 +128,7 @@ public final class PublishCommand extends OperatorCommand {
     int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
         checkOptions();
         tellOfNames(manifests.stream());
+        name = name == null ? null : TitleNames.among(control::knows, name);
         try (ClusterDestination destination = new ClusterDestination(cluster, control)) {
             if (name != null && (live || standby)) {
                 destination.expect(expect);
@@ -216,7 +218,10 @@ public final class PublishCommand extends OperatorCommand {
 
     private int publishLibrary(ClusterDir cluster, Destination destination, Path path, List<Title> titles)
             throws IOException, InterruptedException {
-        Map<String, List<String>> found = Library.read(path, this::warn);
+        Map<String, List<String>> found = new LinkedHashMap<>();
+        for (var title : Library.read(path, this::warn).entrySet()) {
+            found.put(TitleNames.among(one -> destination.current(one) != null, title.getKey()), title.getValue());
+        }
         tellOfNames(found.values().stream().flatMap(List::stream));
         ProgressBar bar = ProgressBar.on(err());
         Stamps stamps = new Stamps(cluster.path().resolve(STAMPS), inPlace);

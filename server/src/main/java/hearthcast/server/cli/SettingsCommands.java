@@ -313,7 +313,7 @@ public final class SettingsCommands {
             }
             Listing listing = control.listing();
             List<String> names = title != null
-                    ? List.of(title)
+                    ? List.of(TitleNames.in(listing, title))
                     : listing.titles().stream().map(Title::name).toList();
             Map<String, String> urls = new HashMap<>();
             for (String name : names) {

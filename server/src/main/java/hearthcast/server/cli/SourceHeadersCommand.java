@@ -35,6 +35,7 @@ public final class SourceHeadersCommand extends OperatorCommand {
             throw new BadInput("give --header 'HOST=Name: value', or --header-file");
         }
         Listing listing = control.listing();
+        name = name == null ? null : TitleNames.in(listing, name);
         List<Integer> titles = listing.pages().stream()
                 .flatMap(page -> page.publications().entrySet().stream())
                 .filter(edition -> edition.getValue().inPlace()

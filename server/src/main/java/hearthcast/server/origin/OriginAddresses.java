@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * The origins that a publisher uses: those of the directory, and of the local file until that is known. Thread-safe.
  *
  * <p>The file may lead to an origin through another admin port, as a tunnel does. That holds until the directory moves the
- * origin, unless it leads nowhere. Another host may also be one that the origin has left, so it is used only while the
+ * origin, unless only the directory's answers. Another host may also be one that the origin has left, so it is used only while the
  * directory's address leads nowhere.
  */
 final class OriginAddresses {
@@ -47,7 +47,10 @@ final class OriginAddresses {
     }
 
     synchronized List<Server> now(Predicate<Server> leadsNowhere) {
-        detours.entrySet().removeIf(way -> way.getValue().isSameAs(way.getKey()) && leadsNowhere.test(way.getValue()));
+        detours.entrySet()
+                .removeIf(way -> way.getValue().isSameAs(way.getKey())
+                        && leadsNowhere.test(way.getValue())
+                        && !leadsNowhere.test(way.getKey()));
         return listed.stream()
                 .map(origin -> {
                     Server local = detours.getOrDefault(origin, origin);

@@ -83,7 +83,8 @@ public record Input(
         }
         URI url = Urls.parse(manifest);
         if (url == null || url.getHost() == null || !url.getScheme().matches("(?i)https?")) {
-            throw new BadInput("a playlist's URL must be http:// or https:// and a host's name or address");
+            throw new BadInput(
+                    "a playlist's URL must be http:// or https:// and a host's address, or its name without an underscore");
         }
         return url;
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -66,7 +67,8 @@ public final class Library {
     }
 
     private void add(String title, String manifest) {
-        titles.computeIfAbsent(title, _ -> new ArrayList<>()).add(manifest);
+        titles.computeIfAbsent(Normalizer.normalize(title, Normalizer.Form.NFC), _ -> new ArrayList<>())
+                .add(manifest);
     }
 
     static boolean isMpdName(String name) {
@@ -110,7 +112,7 @@ public final class Library {
             if (above.contains(real)) {
                 continue;
             }
-            String name = prefix + folder.getFileName();
+            String name = Normalizer.normalize(prefix + folder.getFileName(), Normalizer.Form.NFC);
             List<Path> manifests = manifestsIn(folder);
             Set<Path> usedBelow = new HashSet<>(used);
             ManifestLinks links = new ManifestLinks(manifests, true);

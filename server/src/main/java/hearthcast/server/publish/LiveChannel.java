@@ -467,7 +467,10 @@ public final class LiveChannel {
     }
 
     private long patienceMs(RuntimeException problem, boolean isOpen) {
-        if (PackageFiles.isMissing(problem) || problem instanceof UncheckedIOException) {
+        // Object stores deny a file that they lack.
+        if (PackageFiles.isMissing(problem)
+                || PackageFiles.isDenial(problem)
+                || problem instanceof UncheckedIOException) {
             return waits() ? Long.MAX_VALUE : isOpen ? INCOMPLETE_MS : ABSENT_MS;
         }
         return isOpen ? ABSENT_MS / 4 : MALFORMED_MS;

@@ -285,6 +285,8 @@ final class LiveFiles {
         byte[] rest = rests.remove(track);
         if (rest != null && reference.offset() == 0 && rest.length + content.length <= MAX_PIECE_BYTES) {
             placed.pieces.add(send(track, -rest.length, join(rest, content)));
+        } else if (rest != null) {
+            append(new Placed(), rest, track, MAX_PIECE_BYTES);
         }
         append(placed, content, track, MAX_PIECE_BYTES);
         return register(reference, placed, content);

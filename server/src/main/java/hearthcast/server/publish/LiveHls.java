@@ -315,7 +315,7 @@ final class LiveHls implements LiveManifest {
         if (polled.isEmpty()) {
             return false;
         }
-        topDueMs = top.askedMs() + TOP_EVERY_MS;
+        topDueMs = top.askedMs() + (before == null && top.problem() != null ? 0 : TOP_EVERY_MS);
         Playlist read =
                 polled.getFirst().map(one -> trouble.attempt(() -> onTop(one))).orElse(null);
         if (read != null && multivariant == null) {

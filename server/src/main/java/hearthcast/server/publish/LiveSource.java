@@ -3,6 +3,7 @@ package hearthcast.server.publish;
 import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Track;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,7 +157,9 @@ final class LiveSource {
     private void open(Watched top, long nowMs) {
         Boolean isMpd = top.poll(nowMs, content -> {
             if (content.bytes().length == 0) {
-                throw new BadInput(top.file().path() + " is empty");
+                throw new BadInput(
+                        top.file().path() + " is empty",
+                        new NoSuchFileException(top.file().path()));
             }
             return Mpd.isMpd(top.file(), content);
         });

@@ -111,12 +111,25 @@ final class LiveTimeline {
             return false;
         }
         long takenMs = reachedMs - shiftMs - players.segmentMs() / 2;
+        return mpd.paced().stream().allMatch(other -> !other.isOpenEnded() && endsBefore(other, takenMs))
+                && endsOnACut(one, series);
+    }
+
+    private static boolean endsOnACut(Representation one, Series series) {
         List<Slot> slots = one.liveSlots(Long.MIN_VALUE, 0);
         return !slots.isEmpty()
-                && mpd.paced().stream().allMatch(other -> !other.isOpenEnded() && endsBefore(other, takenMs))
                 && series.cuts.stream()
                         .anyMatch(cut ->
                                 cut.time() == slots.getLast().time() && isSame(one, slots.getLast(), series, cut));
+    }
+
+    /** {@link #isBehind} for a publisher's first manifest. {@code expectedMs} is where the series starts if the run is the same. */
+    private static boolean lags(Mpd mpd, Representation one, Series series, long expectedMs) {
+        return mpd.isDynamic()
+                && mpd.locator().url() != null
+                && !one.isOpenEnded()
+                && Math.abs(startOf(one, series) - expectedMs) <= SAME_START_MS
+                && endsOnACut(one, series);
     }
 
     private static boolean endsBefore(Representation one, long timeMs) {
@@ -368,7 +381,10 @@ final class LiveTimeline {
                         && !sources.containsKey(one.period().key())
                         && (isLast || Math.abs(startOf(one, series) + shiftMs - period.startMs) <= ROUNDING_MS);
                 Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
-                if (series != null && slot != null && isNewest(one, slot, series)) {
+                if (series != null
+                        && (slot != null
+                                ? isNewest(one, slot, series)
+                                : mayBeIt && lags(read, one, series, expectedMs))) {
                     shiftMs = isLast ? period.startMs - startOf(one, series) : shiftMs;
                     floorMs = Math.max(floorMs, period.startMs);
                     resume(period, one, series);

@@ -250,7 +250,9 @@ final class LiveTrack {
             Content content = segment.optional() && !isThere(segment, isLeftOver)
                     ? null
                     : read(segment, isLeftOver, newest && isYoung(segment, nowMs));
-            failingMs = content != null ? Long.MAX_VALUE : mayPass() ? Math.min(failingMs, nowMs) : failingMs;
+            // One of a source's servers may get a file a moment after another.
+            boolean mayPass = mayPass() || (fetched && !run.isEmpty() && listed.size() - i <= LOOK_AHEAD);
+            failingMs = content != null ? Long.MAX_VALUE : mayPass ? Math.min(failingMs, nowMs) : failingMs;
             Segment next = newest ? null : listed.get(i + 1);
             Unfinished.Sequel sequel = () -> next != null && (!isClocked || follows(segment, next, isLeftOver));
             if (content != null
@@ -271,7 +273,7 @@ final class LiveTrack {
                 there = there > i ? there : laterOne(listed, i, isLeftOver);
                 int patienceMs = segment.durationMs() / 2;
                 if (there < 0
-                        || (mayPass() && (isYoung(segment, nowMs + patienceMs) || nowMs - failingMs < patienceMs))) {
+                        || (mayPass && (isYoung(segment, nowMs + patienceMs) || nowMs - failingMs < patienceMs))) {
                     break;
                 }
             }

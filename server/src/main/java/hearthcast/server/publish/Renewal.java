@@ -2,16 +2,21 @@ package hearthcast.server.publish;
 
 import hearthcast.BadInput;
 import hearthcast.server.source.HttpSource.Refused;
+import hearthcast.server.source.Urls;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +76,32 @@ final class Renewal {
         }
     }
 
+    /** Pairs the files that only one URL of each listing has this mark of. */
+    private void matchBy(Function<Reference, String> mark, List<Reference> old, List<Reference> now) {
+        Map<String, Set<URI>> fresh = urlsBy(mark, now);
+        urlsBy(mark, old).forEach((one, before) -> {
+            Set<URI> after = fresh.getOrDefault(one, Set.of());
+            if (before.size() == 1 && after.size() == 1) {
+                renewed.put(before.iterator().next(), after.iterator().next());
+            }
+        });
+    }
+
+    private static Map<String, Set<URI>> urlsBy(Function<Reference, String> mark, List<Reference> files) {
+        return files.stream()
+                .filter(file -> file.url() != null)
+                .collect(Collectors.groupingBy(
+                        mark, Collectors.mapping(file -> Objects.requireNonNull(file.url()), Collectors.toSet())));
+    }
+
     /**
-     * A new session may have other ads, and then places mean nothing. Where every file has a new name, its name is what is
+     * A new session may have other ads, and then only names tell. Where every file has a new name, its name is what is
      * signed.
      */
     private void match(List<Reference> old, List<Reference> now) {
         if (old.size() != now.size()) {
+            matchBy(Reference::sourceName, old, now);
+            matchBy(file -> Urls.shown(Objects.requireNonNull(file.url())), old, now);
             return;
         }
         IntPredicate keepsName = i -> old.get(i).sourceName().equals(now.get(i).sourceName());

@@ -197,7 +197,7 @@ final class WaysOut {
             return false;
         }
         Use use = isPlain ? source.useOf(name, link, without(link, pair::equals)) : Use.UNKNOWN;
-        boolean isFilesToken = PackageKeys.isFile(link, parameters) && (use == Use.UNKNOWN || !isShort);
+        boolean isFilesToken = PackageKeys.isFile(link, parameters) && use != Use.CHOOSES && !isShort;
         // Of several ids, one may be the server's default.
         if (use == Use.ADMITS || (use == Use.IDLE && isSame) || isFilesToken || admits(source, name, value)) {
             return true;

@@ -98,6 +98,7 @@ class ClusterFileTest {
             cap_mbps = 400.5    | cap_mbps = nan       | line 5: central.cap_mbps must be a number from 0
             cap_mbps = 400.5    | cap_mpbs = 400       | line 5: unknown key central.cap_mpbs
             cap_mbps = 400.5    | cap_mbps =           | not valid TOML at line 5
+            cap_mbps = 400.5    | cap_mbps\u00a0= 1    | the line has a NO-BREAK SPACE
             port = 7200         | host = "127.0.0.1"   | line 7: origin[0].port is missing
             port = 7310         | port = 7301          | line 16: region[0].scheduler[1].port needs 127.0.0.1:7301, which is already the port of scheduler-north-0
             port = 7400         | port = 65535         | line 21: region[1].scheduler[0].admin_port needs port 65536

@@ -31,6 +31,13 @@ class OriginAddressesTest {
     }
 
     @Test
+    void aTunnelThatIsDownAtTheStartIsKeptIfItIsTheOnlyWay() {
+        addresses.follow(List.of(listed));
+        assertThat(addresses.now(_ -> true)).hasSize(1);
+        assertThat(addresses.now(listed::equals)).containsExactly(tunnelled);
+    }
+
+    @Test
     void anotherHostOfTheFileIsUsedOnlyWhileTheDirectorysLeadsNowhere() {
         Server local = new Server(Role.ORIGIN, "", 0, "127.0.1.1", 7000, 7001, 7002, 0);
         OriginAddresses elsewhere = new OriginAddresses(List.of(local));

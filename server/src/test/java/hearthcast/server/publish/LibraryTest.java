@@ -56,6 +56,13 @@ class LibraryTest {
     }
 
     @Test
+    void aTitleIsOneHoweverItsAccentsAreSpelt() throws IOException {
+        Path list = Path.of(write("titles.csv", "title,playlist\nAme\u0301lie,a.m3u8\nAmélie,a.mpd\n"));
+
+        assertThat(Library.read(list, _ -> {})).containsOnlyKeys("Amélie");
+    }
+
+    @Test
     void foldersBelowATitleAreTitlesUnlessItUsesThem() throws IOException {
         write("series/trailer.m3u8", MEDIA + "#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=\"ad/ad.m3u8\"\n");
         write("series/ad/ad.m3u8", MEDIA);
