@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.hls.Uris;
 import hearthcast.server.format.Format;
-import hearthcast.server.publish.Admission.Suspect;
+import hearthcast.server.publish.TokenTrials.Suspect;
 import hearthcast.server.source.Cookies.Cookie;
 import hearthcast.server.source.SourceAccess.Header;
 import hearthcast.server.source.SourceAccess.Host;

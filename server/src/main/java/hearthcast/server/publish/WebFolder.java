@@ -64,7 +64,7 @@ final class WebFolder {
     private final boolean live;
     private final WebNames names;
     private final Renewal renewal;
-    private final Credentials credentials;
+    private final KnownTokens credentials;
     private final KeyParameters keyParameters;
     private final ChoosingQueries queries = new ChoosingQueries(this);
     private final Set<String> told = ConcurrentHashMap.newKeySet();
@@ -81,7 +81,7 @@ final class WebFolder {
         this.patience = patience;
         this.input = input;
         this.renewal = renewal;
-        this.credentials = new Credentials(input, patience);
+        this.credentials = new KnownTokens(input, patience);
         this.access = input.access();
         this.http = new HttpSource(access, patience, input.has(Flag.ACCEPT_UNFRAMED));
         this.top = top == null ? null : absolute(top, top.toString());
@@ -166,7 +166,7 @@ final class WebFolder {
                         access(), from, Stream.concat(Stream.ofNullable(topReached), Stream.ofNullable(url)));
     }
 
-    Credentials credentials() {
+    KnownTokens credentials() {
         return credentials;
     }
 

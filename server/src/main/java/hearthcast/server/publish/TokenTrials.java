@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Asks a source whether a value is a credential, where neither its name nor its length says so. It is one if a stranger is
  * denied without it, and not with it. Thread-safe.
  */
-final class Admission {
+final class TokenTrials {
     private static final int MOST_VERDICTS = 4096;
 
     /**
@@ -36,7 +36,7 @@ final class Admission {
     private final Patience patience;
     private final Map<String, Boolean> verdicts = new ConcurrentHashMap<>();
 
-    Admission(SourceAccess access, Patience patience) {
+    TokenTrials(SourceAccess access, Patience patience) {
         this.access = access;
         this.patience = patience;
     }

@@ -15,13 +15,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a source has let its publisher in with so far, from which each reading gets its {@link SourceTokens}. Thread-safe. */
-final class Credentials {
+final class KnownTokens {
     private static final int MOST_KINDS_OF_URL = 16;
     private static final int MOST_COOKIES = 32;
     private static final int MOST_KEPT = 256;
 
     private final Input input;
-    private final Admission admission;
+    private final TokenTrials trials;
 
     /** By a manifest's path, a sample of the URLs that it lists. */
     private final SequencedMap<String, List<URI>> listed = new LinkedHashMap<>();
@@ -32,9 +32,9 @@ final class Credentials {
     /** A cue stays in a live window, and its token may stay good, after the source has given another. */
     private final SequencedSet<String> repeated = new LinkedHashSet<>();
 
-    Credentials(Input input, Patience patience) {
+    KnownTokens(Input input, Patience patience) {
         this.input = input;
-        this.admission = new Admission(input.access(), patience);
+        this.trials = new TokenTrials(input.access(), patience);
     }
 
     /** A token that opens more than one file is in many URLs, so the first and last of each kind show it. */
@@ -65,7 +65,7 @@ final class Credentials {
      * @param reached the URLs that the source has led to
      */
     synchronized SourceTokens tokens(SourceAccess access, @Nullable String manifest, Stream<URI> reached) {
-        SourceTokens tokens = new SourceTokens(input, admission::isBy, repeated, this::onRepeated);
+        SourceTokens tokens = new SourceTokens(input, trials::isBy, repeated, this::onRepeated);
         Stream.concat(cookies.stream(), access.session().cookies().stream()).forEach(tokens::add);
         access.session().cookies().forEach(one -> keep(cookies, one, MOST_COOKIES));
         reached.forEach(tokens::add);
@@ -78,7 +78,7 @@ final class Credentials {
 
     /** Whether the source takes this value in the URL's query for a credential. */
     boolean admits(String value, URI url) {
-        return admission.isBy(new Admission.Suspect(value, url, null));
+        return trials.isBy(new TokenTrials.Suspect(value, url, null));
     }
 
     private synchronized void onRepeated(String spelling) {
