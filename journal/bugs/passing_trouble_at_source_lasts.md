@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A publisher that took over on a mirror's old MPD began a needless period | Only later manifests were checked for lagging | The first counts as the same run if it has the same start, and ends on a segment that players have | `LiveTimelineTest.norIsOneThatLagsAsAnotherPublisherTakesOver` |
+| A publisher that took over on a mirror's old MPD played segments again | Only later manifests were checked for lagging | The first counts as the same run if it has the same start, and ends on a segment that players have | `LiveTimelineTest.norIsOneThatLagsAsAnotherPublisherTakesOver` |
 | A publisher, even a standby, exited after 2 s of 403 or of an empty manifest | Only 404 meant "not yet", though object stores deny what they lack | Both are waited for like a missing one | `LiveTimelineTest.aManifestThatIsDeniedOrEmptyIsWaitedForLikeOneThatIsMissing` |
 | One 404 made a lasting gap | A later file showed that this one would never come, though it may be from another server | A fetched segment near the edge gets half a segment's time | `LiveTimelineTest.aSegmentThatOneServerLacksForAMomentLeavesNoGap` |
 | One bad read of a top playlist cost 10 s | It rested while all its rungs were well, and it had none | It rests only once it has been read | `LiveCdnTest.oneBadReadOfATopPlaylistDelaysTheStartOnlyUntilTheNext` |

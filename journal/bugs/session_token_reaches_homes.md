@@ -6,8 +6,8 @@
 
 **Cause.** `SourceTokens` knew only manifests' URLs, present cookies and long values, and only manifests were searched.
 
-**Fix.** `Credentials` also keeps a sample of a private manifest's URLs, replaced cookies, and whatever has been found once. Fetched files of text are searched too, and so is text that was escaped twice.
-A value of 4 characters or more counts in names, ids, cues and links. If neither its name nor its length says what it is, `Admission` asks the source, but only once it has been found in such a place: it is a credential if a stranger gets 401 or 403 without it, and not with it.
+**Fix.** `KnownTokens` also keeps a sample of a private manifest's URLs, replaced cookies, and whatever has been found once. Fetched files of text are searched too, and so is text that was escaped twice.
+A value of 4 characters or more counts in names, ids, cues and links. If neither its name nor its length says what it is, `TokenTrials` asks the source, but only once it has been found in such a place: it is a credential if a stranger gets 401 or 403 without it, and not with it.
 
 **Rejected.** Judging by looks takes `1080p60` for a token, and misses `opensesame`. Leaving out only the one parameter makes a credential of `lang=french` wherever a signature covers it. Searching whole lines for short values finds them in sequence numbers.
 
