@@ -13,6 +13,6 @@ If the MPD has `availabilityTimeComplete="false"`, or the file has been seen to 
 
 **Test.** `GrowingFilesTest.aSegmentThatOnlyTheClockListsIsWaitedForHoweverLateItsPackagerIs` and `anMp4IsWaitedForBetweenAnyTwoFragments`. Eight of their nine rows were seen to fail first.
 
-**Cost.** A low-latency MPD without a timeline is published up to one segment later, so players are told to keep four behind. An MP4 that really is shorter than it is listed waits for the next. A fetched map may be read once more.
+**Cost.** A low-latency MPD without a timeline is published up to one segment later, so players are told to keep four behind. An MP4 that really is shorter than it is listed waits for the next, unless its packager writes each as one fragment; the first version held those too. A fetched map may be read once more.
 
 **Beside it.** What a rung's file had gained was left off its track if the next segment was a later range of a file. It now takes a sequence number of its own, which puts that rung out of step with the others (`LiveFilesTest`).

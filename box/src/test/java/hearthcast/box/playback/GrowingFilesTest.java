@@ -69,6 +69,15 @@ class GrowingFilesTest extends CdnStage {
         assertOnTrack(n -> fragments(n, 50), 507);
     }
 
+    @Test
+    void aShortMp4IsNotWaitedForIfItsPackagerWritesEachAsOneFragment() throws Exception {
+        LongFunction<byte[]> whole = n -> Samples.fragment((int) (2000 * n), n == SLOW ? 30 : 50);
+        serve("#EXT-X-MAP:URI=\"init.mp4\"\n", whole);
+        run(6);
+
+        assertOnTrack(whole, SLOW);
+    }
+
     /** Its packager adds a fragment every 40 ms, late by the MPD's clock. A file may have more than its nominal 50. */
     @ParameterizedTest
     @CsvSource({

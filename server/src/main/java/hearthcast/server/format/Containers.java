@@ -95,6 +95,11 @@ public final class Containers {
         return boxes.getLast().end != segment.length || FRAGMENT_BOXES.contains(boxes.getLast().type);
     }
 
+    /** How many an MP4 has. */
+    public static long fragments(byte[] segment) {
+        return Box.of(segment).find("moof").count();
+    }
+
     /**
      * Whether its timestamps show that it plays for less than this.
      *
@@ -102,8 +107,7 @@ public final class Containers {
      */
     public static boolean fallsShort(byte[] segment, Supplier<byte[]> initialization, int durationMs) {
         if (!hasPackets(segment, PACKETS_CHECKED)) {
-            return Box.of(segment).find("moof").findAny().isPresent()
-                    && Fragments.fallShort(segment, initialization.get(), durationMs);
+            return fragments(segment) > 0 && Fragments.fallShort(segment, initialization.get(), durationMs);
         }
         Map<Long, NavigableSet<Long>> streams = new HashMap<>();
         for (int at = 0; at + PACKET_BYTES <= segment.length; at += PACKET_BYTES) {

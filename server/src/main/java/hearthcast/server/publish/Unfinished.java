@@ -46,6 +46,9 @@ final class Unfinished {
     private boolean wasFinished;
     private int oddInARow;
 
+    /** The most in any file of full length. If that is one, a whole fragment is a whole segment, however short. */
+    private long mostFragments;
+
     /** How many segments in a row have had a size that encrypted packets can have. */
     private int packetSizes;
 
@@ -105,8 +108,11 @@ final class Unfinished {
             return Sign.CUT;
         }
         Reference map = segment.initialization();
-        return Containers.fallsShort(clear, () -> map == null ? clear : keysAndMaps.apply(map), segment.durationMs())
-                ? Sign.SHORT
-                : Sign.NONE;
+        long fragments = Containers.fragments(clear);
+        if (Containers.fallsShort(clear, () -> map == null ? clear : keysAndMaps.apply(map), segment.durationMs())) {
+            return fragments == 1 && mostFragments == 1 ? Sign.NONE : Sign.SHORT;
+        }
+        mostFragments = Math.max(mostFragments, fragments);
+        return Sign.NONE;
     }
 }

@@ -47,6 +47,13 @@ public final class Samples {
         return joined(box("moof", track), box("mdat", words(startMs)));
     }
 
+    /** So many of them in one fragment. */
+    public static byte[] fragment(int startMs, int samples) {
+        byte[] track =
+                box("traf", box("tfhd", words(0, 1)), box("tfdt", words(0, startMs)), box("trun", words(0, samples)));
+        return joined(box("moof", track), box("mdat", words(startMs)));
+    }
+
     private static byte[] box(String type, byte[]... parts) {
         byte[] content = joined(parts);
         return joined(words(8 + content.length), type.getBytes(UTF_8), content);
