@@ -1,4 +1,6 @@
-# dash.js that tunes in during an outage stayed frozen after it (K105)
+# dash.js that tunes in during an outage stays frozen after it (K105)
+
+**Open,** in a home where nobody was watching.
 
 **Found by** a model tester of the fixes. It is older than [the fix for those who were watching](long_outage_freezes_dashjs.md).
 
@@ -7,7 +9,9 @@ One that tunes in while a channel's end is held back may stand at that end, with
 
 **Cause.** By reading, at an idle home `Standstill` counts from the first request, so the player gets the shallow window and sets its clock back for good. Where another player was watching it got the deep window and froze too. It starts three segments before the period's end, which `Standstill` had put three past the media, so it sought to where nothing was.
 
-**Fix.** In a standstill the suggested delay grows by as much as the period, so a newcomer plays the last segments and waits where the others do. For a page, a gateway that has not seen the MPD change goes by the date on which the index was written.
-That is the publisher's date and not the encoder's, whose clock may lag. If the box's calendar is far ahead, only its first MPD is taken for a standstill.
+**Changed.** In a standstill the suggested delay grows by as much as the period, so a newcomer plays the last segments and waits where the others do (`ShownMpdTest.aPlayerThatTunesInDuringAnOutage...`).
 
-**Tests.** `ShownMpdTest.aPlayerThatTunesInDuringAnOutageStartsOnTheLastSegmentsOfADeepWindow` and `aBoxWhoseCalendarIsAheadDoubtsOnlyTheFirstMpd`. The case held, in one run.
+**Tried, and undone.** A gateway that had not seen the MPD change went by the date on which the index was written. The case then held. But a model tester showed that with the box's calendar 15 s ahead, dash.js ended and Shaka Player froze on a healthy channel.
+I had taken one wrong first MPD for harmless. `ChannelPlayerTest.aBoxWhoseCalendarIsAheadSeesNoOutage` guards against that. The age of the edge, which schedulers know without a calendar, was not tried.
+
+**Test.** `tools/known-issues/cases/dashjs_tuning_in_during_outage_freezes.py`, which is expected to fail.

@@ -14,4 +14,4 @@ That would stop it after any outage of half a window (K107), so these players no
 
 **Cost.** A box that is cut off fetches the fallback's MPD up to once a second.
 
-**Tests.** `LiveFallbackTest`; `ChannelPlayerTest.onlyAPageThatTunesInDuringAnOutageGetsAPeriodWithAnEnd`.
+**Test.** `LiveFallbackTest`. That these players get no period's duration is shown only by the case.

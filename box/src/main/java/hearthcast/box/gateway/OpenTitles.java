@@ -187,12 +187,9 @@ final class OpenTitles {
                 return inEdition(mpd.recording(published), title, target);
             }
             long nowNs = System.nanoTime();
-            long writtenMs = contents.index().writtenMs();
-            long ageMs = writtenMs == 0 || !request.isPage() ? 0 : System.currentTimeMillis() - writtenMs;
             String asItRan = contents.index().notes().get(TitleIndex.RUNNING_NOTE + target.path());
-            Document shown = hasEnded
-                    ? mpd.endForWatchers(published, asItRan, nowNs)
-                    : mpd.whileRunning(published, ageMs, nowNs);
+            Document shown =
+                    hasEnded ? mpd.endForWatchers(published, asItRan, nowNs) : mpd.whileRunning(published, nowNs);
             // Once ffmpeg has seen a period with a duration, it finds none in an MPD without.
             Document sent = request.player() == Player.DESKTOP && !hasEnded ? published : shown;
             return inEdition(sent.withLocation(target.relativeUrl()), title, target);

@@ -43,13 +43,9 @@ final class Standstill {
     /** What players get, once they have asked. */
     private @Nullable Document sent;
 
-    /** Whether players were there when it last changed. Otherwise it may have stood still for any time before. */
-    private boolean sawChange;
-
     private long askedMs;
 
-    /** @param ageMs since it was written, if this box's calendar and the publisher's agree */
-    Document apply(Document published, long ageMs, long nowNs) {
+    Document apply(Document published, long nowNs) {
         String now = published.text();
         Matcher depth = DEPTH.matcher(now);
         if (!depth.find()) {
@@ -59,14 +55,13 @@ final class Standstill {
         // Half a window is three segments at least, and leaves players time to hear of it.
         long halfMs = Duration.parse(depth.group()).toMillis() / 2;
         if (!now.equals(text)) {
-            sawChange = !text.isEmpty() && nowMs - askedMs < halfMs;
             // Nobody has the old one, if nobody has been reloading it.
             isStill &= nowMs - askedMs < LONGEST_AWAY_MS;
             isLate &= isStill;
             onChange(now, nowMs, halfMs);
         }
         askedMs = nowMs;
-        if (!isStill && Math.max(nowMs - movedMs, sawChange ? 0 : ageMs) >= halfMs) {
+        if (!isStill && nowMs - movedMs >= halfMs) {
             isStill = true;
             zeroMs = movedMs - endMs(text);
             sent = null;

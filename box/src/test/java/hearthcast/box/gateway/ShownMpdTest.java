@@ -22,7 +22,6 @@ class ShownMpdTest {
     private final ShownMpd shown = new ShownMpd();
     private String window = "";
     private int updates;
-    private long ageMs;
 
     @Test
     void theWindowStaysDeepThroughAnOutageAndThePeriodBeforeItIsSaidToEnd() {
@@ -61,22 +60,11 @@ class ShownMpdTest {
     @Test
     void aPlayerThatTunesInDuringAnOutageStartsOnTheLastSegmentsOfADeepWindow() {
         window = " timeShiftBufferDepth=\"PT12S\" suggestedPresentationDelay=\"PT6S\"";
-        ageMs = 30_000;
+        Document last = mpd(new Period(0, 0, 30));
+        textAt(30, last);
 
-        assertThat(textAt(60, mpd(new Period(0, 0, 30))))
+        assertThat(textAt(60, last))
                 .contains("PT86400S", "<Period duration=\"PT36S\"", "suggestedPresentationDelay=\"PT12S\"");
-    }
-
-    @Test
-    void aBoxWhoseCalendarIsAheadDoubtsOnlyTheFirstMpd() {
-        window = " timeShiftBufferDepth=\"PT12S\"";
-        ageMs = 3_600_000;
-        textAt(30, mpd(new Period(0, 0, 30)));
-
-        for (int second = 32; second < 50; second += 2) {
-            Document next = mpd(new Period(0, 0, second));
-            assertThat(textAt(second, next)).isEqualTo(next.text());
-        }
     }
 
     @Test
@@ -234,7 +222,7 @@ class ShownMpdTest {
         long nowNs = Duration.ofSeconds(second).toNanos();
         return (published.text().contains("static")
                         ? shown.endForWatchers(published, null, nowNs)
-                        : shown.whileRunning(published, ageMs, nowNs))
+                        : shown.whileRunning(published, nowNs))
                 .text();
     }
 

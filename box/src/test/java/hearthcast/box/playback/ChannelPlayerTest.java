@@ -404,14 +404,14 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @Test
-    void onlyAPageThatTunesInDuringAnOutageGetsAPeriodWithAnEnd() throws Exception {
+    void aBoxWhoseCalendarIsAheadSeesNoOutage() throws Exception {
         LiveEnv longAgo = new LiveEnv(InstantSource.fixed(Instant.parse("2026-01-01T00:00:04Z")), Runnable::run);
         encoder.segment(0, HIGH, LOW);
         running.add(new LiveChannel(
                 cluster, "tv", Input.of(encoder.folder.resolve("top.mpd")), 0, false, longAgo, _ -> {}));
         encode(1, HIGH, LOW);
 
-        assertThat(mpd("User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN)).contains("<Period duration=");
+        assertThat(mpd("User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN)).contains("<Period id=");
         assertThat(mpd("User-Agent", "libmpv")).contains("<Period id=");
     }
 
