@@ -8,3 +8,5 @@
 | The second URL named an automatic stream at the fallback. | Every variant was copied to the second pathway. | Such a playlist names no fallback. | `AutoStreamTest.theFallbackIsNotSaidToHaveIt` |
 
 **Cost.** An index that comes too slowly now also takes the second pathway away for 30 s.
+
+**Left.** In one run with hls.js and Shaka Player afterwards, the fallback still took one request. That was not traced.

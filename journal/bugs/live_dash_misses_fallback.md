@@ -10,7 +10,7 @@
 It does so only if both count time from the same date, so a restarted encoder's segments never pass for the old one's. Working a number out from a time, with no request, was rejected: one uneven segment would give the wrong file.
 
 **A wrong first try** played through the cut and stopped after it. The gateway took its own old MPD for a [standstill](long_outage_freezes_dashjs.md), and gave its period a duration. From then on ffmpeg finds no period in an MPD without one.
-That would stop it after any outage of half a window (K107), so these players now get the MPD as published. For 15 s after a cut, a segment that the home's index lacks still goes to the fallback.
+That would stop it after any outage of half a window (one cause of K107), so these players now get the MPD as published. For 15 s after a cut, a segment that the home's index lacks still goes to the fallback.
 
 **Cost.** A box that is cut off fetches the fallback's MPD up to once a second.
 

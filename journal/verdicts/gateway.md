@@ -15,9 +15,9 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K81 | Impossible beyond the margin, as K135 | Its case held in one run, at a load of 481: the longest of 192 silences was 5.1 s. Nothing was changed for it, so it stays. [Entry](../bugs/starved_box_answers_late.md) |
 | K82 | Fixed | `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`. [Entry](../bugs/first_fetch_is_late.md) |
 | K83 | Fixed where the network thread was busy; otherwise not cleared | The same test. At a load of over 400, 22 of 283 fetches of 10 to 70 ms ended late, by 4.5 ms at most. Two were later than a sleeping thread beside them was held up. |
-| K91 | Fixed where the index is refused first | `CatchUpOutageTest`. [Entry](../bugs/fallback_is_offered_in_a_shortage.md) |
+| K91 | One cause fixed; still open | `CatchUpOutageTest`. On real processes the fallback was withdrawn 1 s after `set` returned, and still took one request. [Entry](../bugs/fallback_is_offered_in_a_shortage.md) |
 | K105 | Tuning in, or a restart, during an outage: open. A box that is away for a window: not a bug in this run. | A fix [was undone](../bugs/dashjs_tuning_in_during_outage_freezes.md). With its box paused for 22 s while the encoder restarted, dash.js played on. |
-| K106 | Not reached | |
+| K106 | Not reached | A script for it could not run. |
 | K107 | A new edition: fixed. A new period: not a bug. An outage longer than the window: open, with no test. | `HandoverTest.anMpdsFirstTemplateGoesOnLeadingToItsProgrammesSegmentsAndToNoOthers`. After an encoder's restart, mpv showed nothing for 50 s, from nginx too. [One cause](../bugs/live_dash_misses_fallback.md) of the last is gone, but mpv still stood after its publisher was paused for 28 s of a 20 s window. |
 | K108 | Not a bug | After about 4.6 s of refused connections, hls.js, dash.js and mpv all stopped, from nginx too. A takeover before the restart was not run. |
 | K109 | A restart across the end, and ffmpeg: fixed. `dashsink`: not a bug in this run. | `ChannelPlayerTest`. [Entry](../bugs/live_dash_does_not_end.md). A `dashsink` channel ended, and its publisher exited with 0. |
