@@ -131,6 +131,7 @@ final class Allowance implements Budget {
         if (isLimited && usage.isAssuming() && monthBytes() >= household.monthlyBytes() && usage.isMonthAssumed()) {
             return "cannot read the month's count, which was in " + file;
         }
+        savingSinceMs = Math.min(savingSinceMs, clock.millis());
         boolean isStuck = isSaving && clock.millis() - savingSinceMs > STUCK_AFTER_MS;
         return !isLimited ? null : isStuck ? "a write of " + file + " hangs" : trouble;
     }

@@ -75,9 +75,7 @@ final class BoxMetrics {
                     () -> lender != null && lender.cannotKeepReceipts()
                             ? "the disk would not take them, so nothing is lent"
                             : null);
-            admin.health(
-                    "cache",
-                    () -> lender != null && lender.cache().isInTrouble() ? "the disk would not take a segment" : null);
+            admin.health("cache", () -> lender == null ? null : lender.cache().trouble());
         }
     }
 

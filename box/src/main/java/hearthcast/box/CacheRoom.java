@@ -1,5 +1,6 @@
 package hearthcast.box;
 
+import hearthcast.transport.media.Manifest;
 import hearthcast.transport.net.Loop;
 import java.util.stream.LongStream;
 
@@ -17,6 +18,7 @@ final class CacheRoom {
     private long loweredBytes;
     private long loweredUntilUs;
     private long troubleUntilUs;
+    private long roomWhenFullBytes;
 
     CacheRoom(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -65,11 +67,25 @@ final class CacheRoom {
         return Loop.nowUs() < troubleUntilUs;
     }
 
-    /** A segment found no room, on the disk or else under the limit. */
-    void onFull(boolean isDisk) {
+    /** A segment found no room under the limit. */
+    void onFull() {
         loweredBytes = isLowered() ? (long) (OFFERED_SHARE * (double) loweredBytes) : usedBytes;
         loweredUntilUs = Loop.nowUs() + TROUBLE_US;
-        troubleUntilUs = isDisk ? loweredUntilUs : troubleUntilUs;
+    }
+
+    /** The disk refused something, with so much free. */
+    void onDiskFull(long freeBytes) {
+        onFull();
+        troubleUntilUs = loweredUntilUs;
+        roomWhenFullBytes = usedBytes + freeBytes;
+    }
+
+    /** What the cache has given up itself does not count, or it would fill the disk again at once. */
+    void onFreeBytes(long freeBytes) {
+        if (isInTrouble() && usedBytes + freeBytes > roomWhenFullBytes + Manifest.MAX_SEGMENT_BYTES) {
+            troubleUntilUs = 0;
+            loweredUntilUs = 0;
+        }
     }
 
     private boolean isLowered() {

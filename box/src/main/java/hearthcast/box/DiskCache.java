@@ -17,10 +17,10 @@ import hearthcast.transport.media.SegmentCodec;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     private static final int MAX_QUEUED_READS = 256;
+
+    /** Longer than a sleeping disk takes to spin up. */
+    private static final Duration HANGS_AFTER = Duration.ofSeconds(10);
 
     /** The part of the heap that relayed parts may take. */
     static final long RELAY_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -98,7 +101,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
                 files,
                 new CacheWriter.Listing(shelfFile, this::shelfEntries),
                 new CacheWriter.Listing(runFile, this::runEntries),
-                key -> onFull(key, true));
+                key -> onWriteFailed(key, freeBytes()));
         recover(learner, shelfFile, runFile);
     }
 
@@ -114,6 +117,28 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
 
     synchronized boolean isInTrouble() {
         return room.isInTrouble();
+    }
+
+    @Nullable
+    String trouble() {
+        if (patienceLeft(HANGS_AFTER).isZero()) {
+            return "the disk's reads hang";
+        }
+        return isInTrouble() ? "the disk would not take a segment" : null;
+    }
+
+    /** How long a new read is worth waiting for, given that the disk may have held up all reads for a while already. */
+    Duration patienceLeft(Duration whole) {
+        Duration left = whole.minus(readers.stall());
+        return left.isNegative() ? Duration.ZERO : left;
+    }
+
+    /** Ends a full disk's trouble once others have made room. Blocks. */
+    void lookForRoom() {
+        long freeBytes = freeBytes();
+        synchronized (this) {
+            room.onFreeBytes(freeBytes);
+        }
     }
 
     synchronized long usedBytes() {
@@ -170,7 +195,8 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         }
         makeRoomFor(SegmentCodec.bytes(content));
         if (!room.fits(SegmentCodec.bytes(content))) {
-            onFull(segment, false);
+            lose(segment);
+            room.onFull();
         } else if (writer.write(segment, content)) {
             room.add(segment, SegmentCodec.bytes(content));
         } else {
@@ -205,7 +231,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
     /** If the disk is full, frees some for a file that cannot be fetched again, and offers less so that it stays free. Blocks. */
     void giveWayIfFull() {
         if (isDiskFull()) {
-            giveWay();
+            giveWay(freeBytes());
         }
     }
 
@@ -218,19 +244,23 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
                 return true;
             }
         }
-        File folder = probe.resolveSibling("").toFile();
-        return folder.canWrite() && folder.getUsableSpace() < GIVEN_UP_BYTES;
+        return Files.isWritable(probe.resolveSibling("")) && freeBytes() < GIVEN_UP_BYTES;
     }
 
-    private synchronized void giveWay() {
-        long keptBytes = room.usedBytes() - GIVEN_UP_BYTES;
+    private long freeBytes() {
+        return probe.resolveSibling("").toFile().getUsableSpace();
+    }
+
+    private synchronized void giveWay(long freeBytes) {
+        long heldBytes = room.usedBytes();
+        long keptBytes = heldBytes - GIVEN_UP_BYTES;
         while (room.usedBytes() > keptBytes && dropSpares()) {}
         for (long key : room.keys().toArray()) {
             if (room.usedBytes() > keptBytes) {
                 lose(key);
             }
         }
-        room.onFull(true);
+        room.onDiskFull(freeBytes + heldBytes - room.usedBytes());
     }
 
     synchronized Set<Integer> titles() {
@@ -344,9 +374,9 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         return read;
     }
 
-    private synchronized void onFull(long key, boolean isDisk) {
+    private synchronized void onWriteFailed(long key, long freeBytes) {
         lose(key);
-        room.onFull(isDisk);
+        room.onDiskFull(freeBytes);
         dropSpares();
     }
 

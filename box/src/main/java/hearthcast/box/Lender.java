@@ -178,6 +178,9 @@ final class Lender implements Source {
                 // Without slots the cache is not written to, so it would never learn that the disk is full.
                 saver.offer(cache::giveWayIfFull);
             }
+            if (cache.isInTrouble()) {
+                saver.offer(cache::lookForRoom);
+            }
             allowance.checkpoint();
         }
         if (reviews++ % REVIEWS_PER_HISTORY_SAVE == 0) {

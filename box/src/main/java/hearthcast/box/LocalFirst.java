@@ -31,8 +31,9 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
         onPlayedFromCache(segment);
         long dueNs = System.nanoTime() + deadline.toNanos();
         CompletableFuture<Optional<Segment>> read = new CompletableFuture<>();
+        Duration patience = cache.patienceLeft(deadline.dividedBy(DISK_PARTS));
         cache.read(segment, stored -> read.complete(Optional.ofNullable(stored)));
-        return read.completeOnTimeout(Optional.empty(), deadline.toNanos() / DISK_PARTS, TimeUnit.NANOSECONDS)
+        return read.completeOnTimeout(Optional.empty(), patience.toNanos(), TimeUnit.NANOSECONDS)
                 .thenCompose(stored -> stored.isPresent()
                         ? CompletableFuture.completedFuture(
                                 new Fetched(segment, stored.get().content(), Fetched.From.CACHE))

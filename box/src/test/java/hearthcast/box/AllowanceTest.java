@@ -213,6 +213,21 @@ class AllowanceTest {
     }
 
     @Test
+    void aCalendarThatJumpsBackDoesNotHideAWriteThatHangs() {
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2027-01-15T12:00:00Z"));
+        InstantSource calendar = now::get;
+        Allowance allowance =
+                new Allowance(LARGE, calendar.withZone(ZoneOffset.UTC), () -> null, file(), false, _ -> {});
+        assertThat(take(allowance, 100)).isZero();
+
+        now.set(now.get().minusSeconds(3_600));
+        assertThat(allowance.pause()).isNull();
+        now.set(now.get().plusSeconds(11));
+
+        assertThat(allowance.pause()).isEqualTo(Allowance.Pause.UNCOUNTED);
+    }
+
+    @Test
     void aCountWhoseWriteHangsTakesTheSlotsOffOfferUntilItReturns() {
         AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2027-01-15T12:00:00Z"));
         InstantSource calendar = now::get;

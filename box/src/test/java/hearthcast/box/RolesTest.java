@@ -34,6 +34,7 @@ import hearthcast.transport.net.Loop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -341,6 +342,45 @@ class RolesTest {
                 new Household(1, 1, 0, Hours.ALWAYS, 0));
         try (BoxProcess box = BoxProcess.start(settings)) {
             awaitPlayable(box.fetcher(), SegmentKey.of(film, 0, 0));
+        }
+    }
+
+    @Test
+    void aDiskWhoseReadsHangIsReportedAndNoLongerWaitedFor() throws Exception {
+        long key = SegmentKey.of(film, 0, 0);
+        try (Resources resources = new Resources()) {
+            HomeHost home = home(resources, "hung");
+            DiskCache cache = resources.add(new DiskCache(
+                    folder.resolve("hung/cache"), 10_000_000, home.directory().verifier(), home::catalog));
+            LocalFirst player =
+                    new LocalFirst(home, cache, new BoxMetrics(null, home, null, resources.add(new Loop("metrics"))));
+            awaitPlayable(player, key);
+            Path stored = folder.resolve("hung/cache/segments");
+            // Once the second is written, the first is no longer served from memory.
+            for (long each : List.of(key, key + 1)) {
+                cache.put(each, cluster.sign(each, Neighbourhood.content(each)));
+                eventually("it is written", () -> Files.exists(stored.resolve(SegmentKey.format(each))));
+            }
+            // Whoever opens a named pipe waits for a writer.
+            Path pipe = stored.resolve(SegmentKey.format(key));
+            Files.delete(pipe);
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            try {
+                cache.read(key, _ -> {});
+                cache.read(key, _ -> {});
+                eventually(
+                        "the cache says so",
+                        () -> String.valueOf(cache.trouble()).contains("hang"));
+
+                assertThat(cache.patienceLeft(Duration.ofSeconds(2))).isZero();
+                assertThat(fetch(player, key).from()).isNotEqualTo(Fetched.From.CACHE);
+            } finally {
+                try (RandomAccessFile _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                    Files.delete(pipe);
+                }
+            }
+            eventually("it is well again", () -> cache.trouble() == null);
         }
     }
 

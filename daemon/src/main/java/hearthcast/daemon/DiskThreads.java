@@ -2,10 +2,13 @@ package hearthcast.daemon;
 
 import hearthcast.transport.media.Backlog;
 import hearthcast.transport.net.Loop;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,13 +29,18 @@ public final class DiskThreads implements AutoCloseable {
         @Override
         public void run() {
             long startUs = Loop.nowUs();
+            lastStartUs = startUs;
+            running.incrementAndGet();
             task.run();
+            running.decrementAndGet();
             eachUs.updateAndGet(us -> Backlog.usualUs(us, (double) (Loop.nowUs() - startUs) / pool.getCorePoolSize()));
         }
     }
 
     private final AtomicReference<Double> eachUs = new AtomicReference<>(0.0);
+    private final AtomicInteger running = new AtomicInteger();
     private final ThreadPoolExecutor pool;
+    private volatile long lastStartUs;
 
     public DiskThreads(String name, int threads, int maxQueued) {
         pool = new ThreadPoolExecutor(
@@ -69,6 +77,13 @@ public final class DiskThreads implements AutoCloseable {
         return pool.getQueue().peek() instanceof Queued oldest
                 ? new Backlog(pool.getQueue().size(), Loop.nowUs() - oldest.sinceUs, eachUs.get())
                 : Backlog.NONE;
+    }
+
+    /** For how long every thread has been at its present task. */
+    public Duration stall() {
+        return running.get() < pool.getCorePoolSize()
+                ? Duration.ZERO
+                : Duration.of(Loop.nowUs() - lastStartUs, ChronoUnit.MICROS);
     }
 
     /** Finishes what is queued. */

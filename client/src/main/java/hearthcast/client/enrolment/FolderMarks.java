@@ -38,10 +38,13 @@ public record FolderMarks(long inode, long bornNs, long lockChangedNs) {
         return new FolderMarks((long) own.getOrDefault("ino", 0L), bornNs, ns(lock, "ctime"));
     }
 
-    /** Without times of birth, a copy changes both other marks. A remount may change the one, and chown the other. */
+    /**
+     * Without times of birth, a copy changes both other marks. A remount may change the one, and chown the other. The root of
+     * exFAT is born anew at each mount, but keeps both.
+     */
     public boolean areOfSameFolder(FolderMarks later) {
         return bornNs != 0 && later.bornNs != 0
-                ? isSameTime(bornNs, later.bornNs)
+                ? isSameTime(bornNs, later.bornNs) || (inode == later.inode && haveSameLock(later))
                 : inode == later.inode || haveSameLock(later);
     }
 

@@ -23,6 +23,7 @@ class FolderMarksTest {
         "that and chown,                    true,  8, 9000.123456,  9500.000001, true",
         "FAT in another time zone,          true,  8, 12600.12,     12600,       true",
         "a kernel that shows no birth,      true,  7, 0,            9001.123456, true",
+        "the root of exFAT mounted again,   true,  7, 9500.01,      9001.12,     true",
         "a copy,                            true,  8, 9000.623456,  9001.623456, false",
         "a copy with the same inode number, true,  7, 9500.000001,  9500.000001, false",
         "a copy to FAT,                     true,  8, 9000.62,      9000,        false",
