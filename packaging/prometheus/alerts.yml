@@ -149,11 +149,13 @@ groups:
           runbook: docs/operations.md#a-server-is-down-or-unhealthy
 
       - alert: HearthcastNoOrigin
-        expr: max(up{job="hearthcast", role="origin"}) == 0
+        expr: |
+          max(up{job="hearthcast", role="origin"}) == 0
+            or (max(hearthcast_origin_cap_bytes_per_second) == 0 and max(hearthcast_cap_bytes_per_second) > 0)
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "No origin answers, so what no box holds cannot be played."
+          summary: "No origin answers, or none has a share of the cap, so what no box holds cannot be played."
           runbook: docs/operations.md#a-server-is-down-or-unhealthy
 
       - alert: HearthcastSchedulerSlow

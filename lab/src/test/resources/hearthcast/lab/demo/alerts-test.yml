@@ -86,6 +86,24 @@ tests:
           - {labels: '{alertname="HearthcastSourceFailing", instance="origin-0"}', value: 1}
           - {labels: '{alertname="HearthcastOriginBehind", instance="origin-1"}', value: 1}
 
+  - name: origins that are up page once none has a lease, unless the cap is 0
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_origin_cap_bytes_per_second{instance="origin-0"}', values: 0x20}
+      - {series: 'hearthcast_origin_cap_bytes_per_second{instance="origin-1"}', values: 500000x5 0x14}
+      - {series: 'hearthcast_cap_bytes_per_second{instance="origin-0"}', values: 1000000x12 0x7}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HearthcastNoOrigin", severity="page"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+
   - name: a channel pages when it is frozen at every origin, and not when one origin is cut off
     interval: 30s
     input_series:

@@ -128,7 +128,7 @@ public final class OriginProcess implements AutoCloseable {
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), me, () -> othersThan(me)));
         OtherOrigins peers = new OtherOrigins(watch);
         own = new OwnChannels(me, () -> directory.spec().origins(), watch);
-        channels.serve(admin, own, peers);
+        channels.serve(admin, own, peers, () -> directory.listing().titles());
         LinkRepair links = new LinkRepair(store, directory::listing, peers);
         repair = new Repair(
                 store, directory::listing, peers, own, new Refill(store, peers, this::onStored, links::suspect));

@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,30 +89,27 @@ public final class StalledChannels {
             ids.put(origin, Arrays.stream(answer).map(Frozen::id).toList());
             Arrays.stream(answer).forEach(one -> found.putIfAbsent(one.id, one));
         });
-        found.keySet().retainAll(agreed(ids, title -> Keepers.of(title, all)));
+        found.keySet().removeIf(title -> !noneFindsMoving(title, Keepers.of(title, all), ids));
         return List.copyOf(found.values());
     }
 
-    private static Set<Integer> agreed(Map<Server, List<Integer>> frozenAt, IntFunction<List<Server>> keepers) {
-        return frozenAt.values().stream()
-                .flatMap(List::stream)
-                .distinct()
-                .filter(title -> keepers.apply(title).stream()
-                        .allMatch(keeper ->
-                                frozenAt.getOrDefault(keeper, List.of(title)).contains(title)))
-                .collect(Collectors.toSet());
+    static boolean noneFindsMoving(int title, List<Server> keepers, Map<Server, List<Integer>> frozenAt) {
+        return keepers.stream()
+                .allMatch(
+                        keeper -> frozenAt.getOrDefault(keeper, List.of(title)).contains(title));
     }
 
-    /** Its gauge also counts others' channels, on their keepers' word, so that an alert can ask all origins to agree. */
-    void serve(AdminServer admin, OwnChannels own, OtherOrigins peers) {
+    /** Its gauge also counts others' channels, unless a keeper finds them moving, so that an alert can ask all origins to agree. */
+    void serve(AdminServer admin, OwnChannels own, OtherOrigins peers, Supplier<List<Title>> current) {
         admin.route("GET", ROUTE, Access.ADMIN, _ -> AdminReply.json(frozen));
         admin.route("GET", BusyTitles.ENDED_PATH, Access.SERVER, _ -> AdminReply.json(endedIds()));
         admin.metrics().gauge("origin_frozen_channels", "Live titles that get no new segments.", () -> {
             Map<Server, List<Integer>> ids = new HashMap<>();
             peers.standings().forEach((peer, standing) -> ids.put(peer, standing.frozen()));
             return frozen.size()
-                    + agreed(ids, own::keepers).stream()
-                            .filter(title -> !own.keeps(title))
+                    + current.get().stream()
+                            .filter(title ->
+                                    !own.stores(title) && noneFindsMoving(title.id(), own.keepers(title.id()), ids))
                             .count();
         });
     }

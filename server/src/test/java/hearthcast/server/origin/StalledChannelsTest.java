@@ -2,11 +2,13 @@ package hearthcast.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.cluster.Server;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TitleIndex.Rung;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.server.control.TestCluster;
 import hearthcast.server.origin.StalledChannels.Frozen;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +37,18 @@ class StalledChannelsTest {
 
         store(4, 0, 2, 3);
         assertThat(channels.check(TV, 17_000)).isEmpty();
+    }
+
+    @Test
+    void anOriginThatHearsNoKeeperDoesNotContradictThem() {
+        List<Server> keepers = TestCluster.builder().origins(2).build().origins();
+
+        assertThat(StalledChannels.noneFindsMoving(7, keepers, Map.of())).isTrue();
+        assertThat(StalledChannels.noneFindsMoving(7, keepers, Map.of(keepers.getFirst(), List.of(7))))
+                .isTrue();
+        assertThat(StalledChannels.noneFindsMoving(
+                        7, keepers, Map.of(keepers.getFirst(), List.of(7), keepers.getLast(), List.of())))
+                .isFalse();
     }
 
     @Test
