@@ -23,8 +23,10 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -167,17 +169,22 @@ public final class AdminClient implements AutoCloseable {
     private <T> HttpResponse<T> exchange(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
             throws IOException {
         int known = trust == null ? 0 : trust.now().rotations().size();
-        String shown = tokens == null ? "" : tokens.of(uri);
+        Set<String> shown = new HashSet<>();
         try {
-            HttpResponse<T> response = attempt(uri, method, body, reader);
+            HttpResponse<T> response;
+            do {
+                String token = tokens == null ? "" : tokens.of(uri);
+                shown.add(token);
+                response = attempt(uri, method, body, token, reader);
+            } while (response.statusCode() == 401 && tokens != null && tokens.onRefused(uri, shown));
             boolean isOutdated = response.statusCode() == 401
-                    && (tokens != null
-                            ? tokens.onRefused(uri, shown)
-                            : trust != null && learnsMoreThan(known, trust, uri));
-            return isOutdated ? attempt(uri, method, body, reader) : response;
+                    && tokens == null
+                    && trust != null
+                    && learnsMoreThan(known, trust, uri);
+            return isOutdated ? exchange(uri, method, body, reader) : response;
         } catch (IOException e) {
             if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust, uri)) {
-                return attempt(uri, method, body, reader);
+                return exchange(uri, method, body, reader);
             }
             throw e;
         }
@@ -205,12 +212,11 @@ public final class AdminClient implements AutoCloseable {
         return store.now().rotations().size() > known;
     }
 
-    private <T> HttpResponse<T> attempt(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
-            throws IOException {
+    private <T> HttpResponse<T> attempt(
+            URI uri, String method, byte[] body, String token, HttpResponse.BodyHandler<T> reader) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(uri).method(method, publisher(body));
         Arrivals<T> arrivals = new Arrivals<>(reader);
-        Future<HttpResponse<T>> response =
-                http.send(request, tokens == null ? "" : tokens.of(uri), extensions > 0 ? arrivals : reader);
+        Future<HttpResponse<T>> response = http.send(request, token, extensions > 0 ? arrivals : reader);
         try {
             for (int left = extensions; ; left--) {
                 try {

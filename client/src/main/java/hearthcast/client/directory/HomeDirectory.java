@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -433,7 +434,11 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private @Nullable ExcerptReply refresh(Batch wished) throws InterruptedException {
         URI answering = lastAnswered;
         if (!round.isDone() && answering != null) {
-            return ask(answering, wished);
+            return Stream.concat(Stream.of(answering), sources.schedulers(whereabouts()).stream())
+                    .distinct()
+                    .flatMap(source -> Stream.ofNullable(ask(source, wished)))
+                    .findFirst()
+                    .orElse(null);
         }
         Whereabouts servers = whereabouts();
         boolean lacksTitle = !wished.query().equals(ExcerptQuery.NOTHING);
@@ -514,7 +519,9 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private @Nullable ExcerptReply pull(URI source, ExcerptQuery query, boolean followsUp) {
         try {
             long askedMs = nowMs();
-            String parameters = "&" + watch.name + urgency().inQuery() + query.inQuery()
+            String parameters = watch.application(me)
+                    + urgency().inQuery()
+                    + query.inQuery()
                     + (followsUp ? "&" + ExcerptReply.FOLLOWS_UP : "");
             ExcerptReply reply = fetcher.excerpt(source, current(), parameters);
             merge(reply, fetcher.partsForHome(source, urgency()));

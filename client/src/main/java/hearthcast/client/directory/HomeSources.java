@@ -115,8 +115,8 @@ final class HomeSources {
         return join.controlsAnd(known == null ? List.of() : known.controls());
     }
 
-    /** A few of the region's, one from elsewhere, and a few that only the join file has, which may be the newer. */
-    private List<URI> schedulers(@Nullable Whereabouts known) {
+    /** A few of the region's, one from elsewhere, and a few that only the join file has, which may be the newer. For any thread. */
+    List<URI> schedulers(@Nullable Whereabouts known) {
         List<List<URI>> regions = known == null ? join.regions() : known.sources();
         List<URI> own = ofRegion(regions);
         List<URI> all = regions.stream().flatMap(List::stream).toList();

@@ -2,6 +2,7 @@ package hearthcast.client.directory;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -23,9 +24,7 @@ final class NewsWatch {
 
     private record Watch(URI source, long after) {}
 
-    /** Goes in the query of each request to a scheduler. */
-    final String name = ExcerptReply.WATCHER + "=" + ThreadLocalRandom.current().nextLong();
-
+    private final long name = ThreadLocalRandom.current().nextLong();
     private final AdminClient client;
     private final ExecutorService threads;
     private final Runnable onEnded;
@@ -37,6 +36,11 @@ final class NewsWatch {
         this.client = client.withTimeout(TIMEOUT);
         this.threads = threads;
         this.onEnded = onEnded;
+    }
+
+    /** Goes in the query of each poll, to ask for a place. */
+    String application(@Nullable Credentials me) {
+        return me == null ? "" : WatcherPass.of(name, me).inQuery();
     }
 
     /** One that is open there for an earlier version will do: it ends by itself if anything since was news. */
@@ -52,7 +56,8 @@ final class NewsWatch {
 
     private void await(Watch watch) {
         try {
-            URI uri = watch.source.resolve(ExcerptReply.WATCH + "?after=" + watch.after + "&" + name);
+            URI uri = watch.source.resolve(
+                    ExcerptReply.WATCH + "?after=" + watch.after + "&" + ExcerptReply.WATCHER + "=" + name);
             long askedNs;
             do {
                 askedNs = System.nanoTime();

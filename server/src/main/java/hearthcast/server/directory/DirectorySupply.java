@@ -10,6 +10,7 @@ import hearthcast.client.directory.ExcerptSource;
 import hearthcast.client.directory.Head;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Urgency;
+import hearthcast.client.directory.WatcherPass;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -217,9 +218,9 @@ public final class DirectorySupply {
         boolean followsUp = request.optional(ExcerptReply.FOLLOWS_UP) != null;
         BooleanSupplier hearsAll = hearsAllSchedulers;
         boolean mayWatch = hearsAll != null
-                && request.optional(ExcerptReply.WATCHER) != null
+                && request.optional(WatcherPass.SEAL) != null
                 && schedule.backlogMs(nowMs()) < MOST_BACKLOG_FOR_WATCHERS_MS
-                && watchers.admit(request.number(ExcerptReply.WATCHER), MOST_BACKLOG_FOR_WATCHERS_MS / spacingMs());
+                && admit(WatcherPass.read(request::number));
         Lane lane = followsUp ? lane(request, Lane.PAGE, Lane.PAGE_AGAIN) : lane(request, Lane.POLL, Lane.POLL_AGAIN);
         return outlet.pace(lane, () -> {
             long unchecked = uncheckedMs.getAsLong();
@@ -243,6 +244,13 @@ public final class DirectorySupply {
                             source.answer(query, request.number("after")))
                     .toBytes());
         });
+    }
+
+    /** One that has a place keeps it, so that it hears at once of a new key, or that its revocation is undone. */
+    private boolean admit(WatcherPass pass) {
+        Listing now = stock;
+        return (watchers.has(pass.name()) || (now != null && pass.isValid(now.keyring())))
+                && watchers.admit(pass.name(), MOST_BACKLOG_FOR_WATCHERS_MS / spacingMs());
     }
 
     private static Lane lane(AdminRequest request, Lane routine, Lane again) {

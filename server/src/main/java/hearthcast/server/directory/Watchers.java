@@ -43,6 +43,10 @@ final class Watchers {
         }
     }
 
+    synchronized boolean has(long name) {
+        return byName.containsKey(name);
+    }
+
     /** Call for each poll. Returns whether the home has a place. Under a small cap, there is {@code room} for few. */
     synchronized boolean admit(long name, long room) {
         if (!byName.containsKey(name)) {

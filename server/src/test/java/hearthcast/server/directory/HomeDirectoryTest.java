@@ -23,6 +23,7 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
@@ -30,6 +31,8 @@ import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.server.bootstrap.NewCluster;
@@ -51,6 +54,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -360,6 +364,36 @@ class HomeDirectoryTest {
                 waitMs = greedy.poll(uri, listing, 0, 0).pollAfterMs();
             }
             assertThat(waitMs + (System.nanoTime() - startNs) / 1_000_000).isGreaterThan(400 * 5);
+        }
+    }
+
+    @Test
+    void onlyAnEnrolledHomeCanMakeCommandsWaitForIt() throws Exception {
+        Listing listing = signed(cluster, 1, title(0, "public"));
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        supply.publish(listing);
+        supply.serveHomes(source);
+        supply.serveWatchers(source, () -> true, metrics);
+        DoubleSupplier atWatchers =
+                () -> new ServerStatus(List.of(), metrics.samples()).sum(DirectorySupply.VERSION_AT_WATCHERS);
+        URI uri = cluster.join().regions().getFirst().getFirst();
+        try (AdminClient stranger = AdminClient.of(cluster.join().tls(), null)) {
+            for (String proof :
+                    List.of("", "&home=7&epoch=0&seal=1", "&home=7&epoch=-1&seal=1", "&home=7&epoch=9999&seal=1")) {
+                stranger.send(
+                        uri.resolve(ExcerptReply.POLL + "?after=0&" + ExcerptReply.WATCHER + "=1" + proof),
+                        "GET",
+                        new byte[0],
+                        1 << 20);
+                assertThat(atWatchers.getAsDouble()).isEqualTo(1);
+            }
+        }
+
+        AtomicInteger watches = new AtomicInteger();
+        source.route("GET", ExcerptReply.WATCH, Access.ANYONE, 0, _ -> AdminReply.json(watches.incrementAndGet() > 0));
+        try (HomeDirectory home = home()) {
+            home.reportAs(listing.keyring().credentials(7));
+            eventually("it has a place", () -> watches.get() > 0);
         }
     }
 

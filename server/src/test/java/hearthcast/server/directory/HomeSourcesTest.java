@@ -125,6 +125,24 @@ class HomeSourcesTest {
     }
 
     @Test
+    void aSchedulerThatDiesWhileControlKeepsTheHomeWaitingIsLeftAtOnce() throws Exception {
+        cacheFirstDirectory();
+        CountDownLatch isHeldUp = new CountDownLatch(1);
+        for (Server control : spec.controls()) {
+            holdUp(running.add(Listener.tls(control.socket(control.port()), cluster.tls(), null)), isHeldUp);
+        }
+        HomeDirectory home;
+        try (Listener first = scheduler(spec, 0)) {
+            offer(first, signed(spec, 1, "old"), 60_000);
+            home = running.add(home(cluster.join()));
+            isHeldUp.await();
+        }
+        offer(running.add(scheduler(spec, 1)), signed(spec, 2, "new"), 60_000);
+
+        eventually("it polls the other", () -> home.titleNamed("new") != null);
+    }
+
+    @Test
     void aTitleComesFromAnotherSchedulerWhileThePollIsHeldUp() throws Exception {
         Map<Integer, CatalogPage> pages = new HashMap<>();
         for (int page = 0; page < 300; page++) {
@@ -136,20 +154,7 @@ class HomeSourcesTest {
         offer(first, large, 0);
         HomeDirectory home = running.add(home(cluster.join()));
         CountDownLatch isHeldUp = new CountDownLatch(1);
-        // A reply that keeps coming is waited for longer than this test waits.
-        first.route(
-                "GET",
-                ExcerptReply.POLL,
-                Access.ANYONE,
-                0,
-                _ -> new AdminReply(200, "text/plain", 1 << 20, out -> {
-                    while (true) {
-                        out.write(0);
-                        out.flush();
-                        isHeldUp.countDown();
-                        Pause.of(Duration.ofMillis(50));
-                    }
-                }));
+        holdUp(first, isHeldUp);
         isHeldUp.await();
         offer(running.add(scheduler(spec, 1)), large, 0);
 
@@ -176,6 +181,23 @@ class HomeSourcesTest {
         HomeDirectory home = running.add(home(cluster.join()));
 
         eventually("it has found them", () -> home.titleNamed("new") != null);
+    }
+
+    /** A reply that keeps coming is waited for longer than a test waits. */
+    private static void holdUp(Listener port, CountDownLatch isHeldUp) {
+        port.route(
+                "GET",
+                ExcerptReply.POLL,
+                Access.ANYONE,
+                0,
+                _ -> new AdminReply(200, "text/plain", 1 << 20, out -> {
+                    while (true) {
+                        out.write(0);
+                        out.flush();
+                        isHeldUp.countDown();
+                        Pause.of(Duration.ofMillis(50));
+                    }
+                }));
     }
 
     private void cacheFirstDirectory() throws IOException {
