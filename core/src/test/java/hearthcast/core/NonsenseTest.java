@@ -58,6 +58,8 @@ import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An enrolled home can seal anything, for a server or under a grant's key. Whatever it seals, the cores run on and serve the
@@ -251,6 +253,27 @@ class NonsenseTest {
                 .allMatch(reply ->
                         Inbound.claimedHome(new UnsafeBuffer(reply.bytes()), reply.bytes().length) == Stage.id(60));
         assertThat(playedBy(51)).isEqualTo(SEGMENT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a home trusts the form of what a server has sealed",
+            withExceptions = IndexOutOfBoundsException.class)
+    void aHomeRunsOnAfterAFaultyServersMalformedAnswer() {
+        begin(11);
+        assertThat(playedBy(50)).isEqualTo(SEGMENT);
+        Datagram answer = stage.sent.stream()
+                .filter(sent -> sent.type() == AnswerDecoder.TEMPLATE_ID && sent.to() == Stage.address(50))
+                .findFirst()
+                .orElseThrow();
+        UnsafeBuffer cut = new UnsafeBuffer(Arrays.copyOf(answer.bytes(), Outbound.OVERHEAD_BYTES));
+        int sealed = cut.capacity() - Long.BYTES;
+        cut.putShort(EnvelopeDecoder.sealedBytesEncodingOffset(), (short) sealed);
+        cut.putLong(
+                sealed,
+                new Mac().use(Stage.KEYS.credentials(Stage.id(50)).key()).of(cut, sealed));
+
+        stage.deliver(new Datagram(answer.from(), answer.to(), cut.byteArray()));
     }
 
     private void babble(Collection<List<Datagram>> byType, BiFunction<Datagram, Integer, byte[]> prepare) {
