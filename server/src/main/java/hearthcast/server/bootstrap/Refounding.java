@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** Founds stopped replicas anew, from a backup's state. What they held before is moved aside, never deleted. */
@@ -55,6 +57,10 @@ public final class Refounding {
         for (Path dir : dirs) {
             if (Files.exists(dir)) {
                 Replica.makePrivate(dir);
+                if (isFixed(dir)) {
+                    earlier.add(swapContents(dir, dir.resolve(dir.getFileName() + suffix)));
+                    continue;
+                }
                 earlier.add(Files.move(dir, dir.resolveSibling(dir.getFileName() + suffix)));
             }
             DurableFiles.rename(draft(dir), dir);
@@ -62,7 +68,44 @@ public final class Refounding {
         return earlier;
     }
 
+    /** A folder without a snapshot counts as empty, so the old one goes first, and the new one comes last. */
+    private static Path swapContents(Path dir, Path aside) throws IOException {
+        DurableFiles.createFolder(aside);
+        for (Path file : contents(dir, dir)) {
+            DurableFiles.rename(file, aside.resolve(file.getFileName()));
+        }
+        DurableFiles.sync(dir);
+        for (Path file : contents(draft(dir), dir).reversed()) {
+            DurableFiles.rename(file, dir.resolve(file.getFileName()));
+        }
+        return aside;
+    }
+
+    /** The snapshot first, and nothing that stays: the lock, the file system's own, and what is named after {@code dir}. */
+    private static List<Path> contents(Path folder, Path dir) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> !file.endsWith(FolderLock.FILE) && !file.endsWith("lost+found"))
+                    .filter(file -> !file.getFileName().toString().startsWith(dir.getFileName() + "."))
+                    .sorted(Comparator.comparing(file -> !file.endsWith("snapshot")))
+                    .toList();
+        }
+    }
+
+    /** A mount point cannot be renamed, and renaming a link would leave its disk behind. */
+    private static boolean isFixed(Path dir) {
+        try {
+            return Files.exists(dir)
+                    && (Files.isSymbolicLink(dir)
+                            || !Files.getFileStore(dir)
+                                    .equals(Files.getFileStore(
+                                            dir.toAbsolutePath().resolveSibling(""))));
+        } catch (IOException _) {
+            return false; // In a chroot, the table of mounts may not show it.
+        }
+    }
+
     private static Path draft(Path dir) {
-        return dir.resolveSibling(dir.getFileName() + ".restoring");
+        String name = dir.getFileName() + ".restoring";
+        return isFixed(dir) ? dir.resolve(name) : dir.resolveSibling(name);
     }
 }

@@ -17,6 +17,8 @@ import hearthcast.raft.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +81,18 @@ public final class Replicas {
             client.withTimeout(ANSWER_TIMEOUT).get(replica, "/status", ServerStatus.class);
             return true;
         } catch (Unauthorized _) {
+            return true;
+        } catch (HttpTimeoutException _) {
+            return isPaused(replica);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Unlike a lost host, its kernel still takes connections. */
+    private static boolean isPaused(Server replica) {
+        try (Socket socket = new Socket()) {
+            socket.connect(replica.socket(replica.adminPort()), (int) ANSWER_TIMEOUT.toMillis());
             return true;
         } catch (IOException _) {
             return false;

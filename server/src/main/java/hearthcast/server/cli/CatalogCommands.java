@@ -133,8 +133,9 @@ public final class CatalogCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            return spreadToPlayers(
-                    control, control.unpublish(TitleNames.among(control::knows, title)), "Unpublished " + title + ".");
+            String name = TitleNames.among(control::knows, title);
+            long version = control.knows(name) ? control.unpublishAgain(name) : control.unpublish(name);
+            return spreadToPlayers(control, version, "Unpublished " + title + ".");
         }
     }
 

@@ -66,6 +66,10 @@ final class CatalogRules {
         return pages;
     }
 
+    boolean isListed(int id) {
+        return page(id).titles().containsKey(id);
+    }
+
     int nextId() {
         return nextId;
     }
@@ -76,6 +80,10 @@ final class CatalogRules {
         switch (command) {
             case Command.CatchUpPage(int number, CatalogPage theirs) -> catchUp(number, theirs);
             case Command.RelistKeeping(List<Title> later) -> later.forEach(this::relistKeeping);
+            case Command.TakeListing(long _, List<Title> listed, Map<Integer, String> unpublished) -> {
+                listed.forEach(this::takeListed);
+                unpublished.forEach(this::takeUnpublished);
+            }
             case Command.KeepPlayable(List<Title> editions) -> editions.forEach(this::keepPlayable);
             case Command.Refresh refresh -> refresh(refresh);
             case Command.Allocate(int count) -> allocate(count);
@@ -124,6 +132,32 @@ final class CatalogRules {
             nextId = Math.max(nextId, later.id() + 1);
             edit(later.id()).replaced.remove(later.id());
             edit(old.id()).replaced.put(old.id(), withAudience(old, 0, 0));
+        }
+    }
+
+    private void takeListed(Title theirs) {
+        int id = theirs.id();
+        CatalogPage page = page(id);
+        Title sameId = page.titles().get(id);
+        Publication draft = page.drafts().get(id);
+        if (sameId != null) {
+            if (sameId.name().equals(theirs.name()) && sameId.isSameEdition(theirs)) {
+                put(withAudience(sameId, theirs.popularity(), theirs.announcedViewers()));
+            }
+        } else if (!page.purged().contains(id)
+                && (draft == null || draft.nonce().equals(theirs.nonce()))) {
+            relistKeeping(theirs);
+            if (!named.containsKey(theirs.name()) && !page.withdrawn().containsKey(id)) {
+                put(theirs);
+                nextId = Math.max(nextId, id + 1);
+            }
+        }
+    }
+
+    private void takeUnpublished(int id, String name) {
+        Title title = named.get(name);
+        if (title != null && title.id() == id) {
+            unpublish(title);
         }
     }
 

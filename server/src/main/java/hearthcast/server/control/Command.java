@@ -49,8 +49,21 @@ sealed interface Command {
     /** One page of a server's directory. */
     record CatchUpPage(int number, CatalogPage page) implements OfRecall, OfCatalog {}
 
-    /** Later editions from that directory, in place of those listed here, which players may finish. */
+    /** Only in stored logs: a {@link TakeListing} of later editions of names that are listed here. */
     record RelistKeeping(List<Title> titles) implements OfRecall, OfCatalog {}
+
+    /**
+     * What that directory's names lead to, in place of earlier editions here, and the editions that it has unpublished.
+     *
+     * @param since what has been set here from this version on is left alone
+     */
+    record TakeListing(long since, List<Title> listed, Map<Integer, String> unpublished)
+            implements OfRecall, OfCatalog {
+        public TakeListing {
+            listed = List.copyOf(listed);
+            unpublished = Map.copyOf(unpublished);
+        }
+    }
 
     /** Editions that can be played in that directory, and that players may finish though their names lead elsewhere. */
     record KeepPlayable(List<Title> titles) implements OfRecall, OfCatalog {}

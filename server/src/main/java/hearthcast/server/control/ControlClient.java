@@ -189,8 +189,17 @@ public final class ControlClient implements AutoCloseable {
 
     /** A purge of a name that is known to have been purged, of which nothing may be left. */
     public long purgeAgain(String name) throws IOException {
+        return unlessGone(new Command.Purge(name));
+    }
+
+    /** The same for a name that may be unpublished already. */
+    public long unpublishAgain(String name) throws IOException {
+        return unlessGone(new Command.Unpublish(name));
+    }
+
+    private long unlessGone(Command removal) throws IOException {
         try {
-            return purge(name);
+            return change(removal);
         } catch (BadInput refusal) {
             if (!String.valueOf(refusal.getMessage()).startsWith(CatalogRules.NO_SUCH_TITLE)) {
                 throw refusal;

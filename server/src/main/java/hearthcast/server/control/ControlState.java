@@ -224,6 +224,7 @@ final class ControlState implements StateMachine {
                             .filter(server -> !servers.contains(server))
                             .toList());
                 case Command.Refresh theirs -> titles.apply(losses.sparing(theirs), entry.atMs());
+                case Command.TakeListing theirs -> titles.apply(losses.sparing(theirs, titles::isListed), entry.atMs());
                 case Command.TakeIn(long seen, ServerSettings theirs) -> {
                     version = Math.max(version, seen + SKIPPED_VERSIONS);
                     ServerSettings spared = losses.sparing(theirs, settings);

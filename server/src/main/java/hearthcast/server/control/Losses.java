@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  * @param recoveries the replica group's count when control last took note of it
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
- * @param changedIn the version in which each fallback, ladder, edition, purge, drain, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
+ * @param changedIn the version in which each fallback, ladder, edition, listing, popularity, purge, drain, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
  * @param replacedTokens the hashes of the enrolment tokens that it has seen replaced, which a stale {@code join.json} may still have
  * @param keptLog whether it was last set back by {@code recover}, and not to a backup
  */
@@ -46,6 +47,7 @@ record Losses(
     static final Losses NONE = new Losses(0, 0, List.of(), Map.of(), List.of(), false);
 
     private static final String THEFT = "theft";
+    private static final String POPULARITY = "popularity";
 
     Losses {
         unheard = List.copyOf(unheard);
@@ -76,8 +78,15 @@ record Losses(
                 urls.keySet().stream().map(Losses::fallback).toList();
             case Command.Publish publish
             when publish.title().live() ->
-                List.of(ladder(publish.title().name()), edition(publish.title().id()));
-            case Command.Publish publish -> List.of(edition(publish.title().id()));
+                List.of(
+                        listing(publish.title().name()),
+                        ladder(publish.title().name()),
+                        edition(publish.title().id()));
+            case Command.Publish publish ->
+                List.of(listing(publish.title().name()), edition(publish.title().id()));
+            case Command.Unpublish(String name) -> List.of(listing(name));
+            case Command.SetPopularity _ -> List.of(POPULARITY);
+            case Command.End(int title) -> List.of(end(title));
             case Command.RevokeAll(List<Long> homes, boolean _) ->
                 homes.stream().map(Losses::revocation).toList();
             case Command.Revoke(long home, boolean _) -> List.of(revocation(home));
@@ -108,6 +117,22 @@ record Losses(
                 theirs.live().stream()
                         .filter(title -> !isChanged(ladder(title.name()), theirs.since()))
                         .toList());
+    }
+
+    /** The same for its names. Of an edition that is listed here too, it has only the audience to tell. */
+    Command.TakeListing sparing(Command.TakeListing theirs, IntPredicate isListed) {
+        long since = theirs.since();
+        Predicate<String> isSpared = name -> isChanged(listing(name), since) || isChanged(purge(name), since);
+        Map<Integer, String> unpublished = new HashMap<>(theirs.unpublished());
+        unpublished.values().removeIf(isSpared);
+        return new Command.TakeListing(
+                since,
+                theirs.listed().stream()
+                        .filter(title -> !isSpared.test(title.name()) && !isPublishedSince(title.id(), since))
+                        .filter(title -> !isListed.test(title.id())
+                                || !(isChanged(POPULARITY, since) || isChanged(end(title.id()), since)))
+                        .toList(),
+                unpublished);
     }
 
     /** The same for its settings, of which {@link Gaps} would bring back every revocation, and a later epoch's keys whole. */
@@ -211,6 +236,14 @@ record Losses(
 
     private static String edition(int title) {
         return "edition " + title;
+    }
+
+    private static String listing(String name) {
+        return "listing " + name;
+    }
+
+    private static String end(int title) {
+        return "end " + title;
     }
 
     private static String purge(String name) {

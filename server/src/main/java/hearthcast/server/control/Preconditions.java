@@ -29,7 +29,7 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
             case Command.Begin begin ->
                 require(
                         !begin.nonce().isNone() || settings.gaps().stream().noneMatch(Gap::blind),
-                        "upgrade this publisher: control was restored without the servers' directories, so homes could take"
+                        "upgrade this publisher: control was restored while most servers' directories were in doubt, so homes could take"
                                 + " an earlier title's video for what it signs");
             case Command.Apply(ClusterSpec spec) -> {
                 checkShape(spec);

@@ -8,20 +8,17 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.EnrolmentToken;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Sha256;
-import hearthcast.core.catalog.Title;
 import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +28,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +42,6 @@ final class Recall implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration ASK_UNHEARD_EVERY = Duration.ofSeconds(5);
-    private static final int TITLES_PER_COMMAND = 100;
 
     private final ClusterDir cluster;
     private final ControlLog log;
@@ -104,7 +99,7 @@ final class Recall implements AutoCloseable {
         long heard = ours.version();
         ServerSettings settings = ours.settings();
         if (newest != null && newest.version() > heard) {
-            takeInCatalog(newest, ours, Gaps.NEVER);
+            new CatalogRecall(log, newest, ours, Gaps.NEVER).takeIn();
             heard = newest.version();
             settings = newest.settings();
         }
@@ -126,6 +121,10 @@ final class Recall implements AutoCloseable {
                     status -> status.sum(Rollout.VERSION) >= (double) ours.version()
                             && status.sum(DirectorySync.SECOND_HAND) == 0);
             boolean isBlind = newest == null || 2 * count(witnesses) <= count(awaited);
+            // Old disks hide an earlier restore's ids as well as empty ones do. Only a title without a nonce comes to
+            // harm.
+            List<Server> running = those(witnesses, survey, status -> status.sum(DirectorySync.UNCONFIRMED) == 0);
+            boolean mayRepeatIds = isBlind || (!log.state().losses().keptLog() && 2 * count(running) <= count(awaited));
             settings = withLaterToken(
                     settings, heard, ours, !isBlind || log.state().losses().keptLog());
             Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), isBlind, new SecureRandom());
@@ -140,7 +139,7 @@ final class Recall implements AutoCloseable {
                             skips.nextSerial(settings),
                             unheard,
                             cap == null ? Set.of() : Gaps.setBy(new Command.SetCap(cap)),
-                            isBlind,
+                            mayRepeatIds,
                             Optional.ofNullable(cap)));
         }
         silence = null;
@@ -232,7 +231,7 @@ final class Recall implements AutoCloseable {
             ControlState.View now = log.read(log.state()::view);
             if (now != null
                     && (theirs.version() > now.version() || now.settings().hasNotHeard(theirs))) {
-                takeInCatalog(theirs, now, Gaps.partedIn(now.settings(), theirs.settings()));
+                new CatalogRecall(log, theirs, now, Gaps.partedIn(now.settings(), theirs.settings())).takeIn();
                 // One server's disk may be old too, so it cannot end a doubt about the token.
                 boolean isTokenKnown =
                         !now.settings().keys().enrolmentTokenHash().equals(EnrolmentToken.NONE);
@@ -257,68 +256,6 @@ final class Recall implements AutoCloseable {
     @Override
     public void close() {
         client.close();
-    }
-
-    /** Each step may be repeated, and the server keeps its copy until the settings have followed. */
-    private void takeInCatalog(Listing theirs, ControlState.View ours, long since)
-            throws IOException, InterruptedException {
-        LOG.warn("Catching up with version {} of the directory, which other nodes hold", theirs.version());
-        Losses losses = log.state().losses();
-        for (List<Title> later : ours.pages().values().stream()
-                .flatMap(page -> page.titles().values().stream())
-                .filter(title -> title.live() || theirs.isPurged(title.id()))
-                .flatMap(title ->
-                        Stream.ofNullable(theirs.titleNamed(title.name())).filter(edition -> edition.id() > title.id()))
-                .filter(edition -> !losses.isPublishedSince(edition.id(), since))
-                .gather(Gatherers.windowFixed(TITLES_PER_COMMAND))
-                .toList()) {
-            log.commit(ControlEntry.REPEATABLE, new Command.RelistKeeping(later));
-        }
-        Map<String, Integer> listed = new HashMap<>();
-        ours.pages().values().forEach(page -> page.titles().forEach((id, title) -> listed.put(title.name(), id)));
-        for (List<Title> editions : theirs.catalog().titles().stream()
-                .filter(title -> listed.containsKey(title.name())
-                        && (listed.getOrDefault(title.name(), -1) != title.id() || !theirs.isCurrent(title)))
-                .filter(edition -> !losses.isPublishedSince(edition.id(), since))
-                .gather(Gatherers.windowFixed(TITLES_PER_COMMAND))
-                .toList()) {
-            log.commit(ControlEntry.REPEATABLE, new Command.KeepPlayable(editions));
-        }
-        for (Map.Entry<Integer, CatalogPage> page : theirs.pagesByNumber().entrySet()) {
-            CatalogPage told = page.getValue().withoutEditions(losses.publishedSince(page.getKey(), since));
-            if (!page.getValue().equals(ours.pages().get(page.getKey()))) {
-                log.commit(ControlEntry.REPEATABLE, new Command.CatchUpPage(page.getKey(), told));
-            }
-            List<Integer> purged = log.state().losses().purgedSince(told, since);
-            if (!purged.isEmpty()) {
-                log.commit(ControlEntry.REPEATABLE, new Command.Erase(purged));
-            }
-        }
-        for (CatalogPage page : ours.pages().values()) {
-            refresh(page, theirs, since);
-        }
-    }
-
-    /** A page's titles keep their ids when their fallbacks change, or the ladders of those that are live. */
-    private void refresh(CatalogPage ours, Listing theirs, long since) throws IOException, InterruptedException {
-        Map<String, String> fallbacks = new HashMap<>();
-        List<Title> live = new ArrayList<>();
-        for (Title title : ours.titles().values()) {
-            Title later = theirs.titleNamed(title.name());
-            if (later == null) {
-                continue;
-            }
-            String url = theirs.pageOf(later.id()).fallbacks().getOrDefault(later.id(), "");
-            if (!url.equals(ours.fallbacks().getOrDefault(title.id(), ""))) {
-                fallbacks.put(title.name(), url);
-            }
-            if (title.live() && later.id() == title.id() && !later.equals(title)) {
-                live.add(later);
-            }
-        }
-        if (!fallbacks.isEmpty() || !live.isEmpty()) {
-            log.commit(ControlEntry.REPEATABLE, new Command.Refresh(since, fallbacks, live));
-        }
     }
 
     /** A server that has moved is listed at two addresses, and one that has been renumbered under two names. */

@@ -75,6 +75,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** A gauge: the server started without a directory and has not heard control, so it knows only what others do. */
     public static final String SECOND_HAND = "directory_second_hand";
 
+    /** A gauge: the server has not heard control since its start, so its disk may be of any age. */
+    public static final String UNCONFIRMED = "directory_unconfirmed";
+
     private static final Logger LOG = LoggerFactory.getLogger(DirectorySync.class);
     private static final String UNHEARD =
             "control was restored, and has yet to take in the changes that this server knows";
@@ -358,6 +361,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                         SECOND_HAND,
                         "1 if it started without a directory, until it hears control.",
                         () -> startedEmpty && !heardControl ? 1 : 0);
+        admin.metrics().gauge(UNCONFIRMED, "1 until it first hears control.", () -> heardControl ? 0 : 1);
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
         admin.metrics().gauge("cap_bytes_per_second", "The whole cap, as it was set.", () -> {

@@ -160,12 +160,11 @@ class ControlServerTest {
                 ControlBackup.restore(backup, dir, Map.ofEntries(host));
             }
             cluster.startControl();
-            control.resume(1_000_000L);
+            long version = control.resume(1_000_000L);
 
             eventually(
-                    "a running server goes back to the backup",
-                    () -> running.sync().titleNamed("lost") == null);
-            assertThat(running.sync().catalog().titles()).containsExactly(title(0, "kept"));
+                    "a running server follows", () -> running.sync().listing().version() >= version);
+            assertThat(running.sync().catalog().titles()).containsExactly(title(0, "kept"), title(lostTitle, "lost"));
             assertThat(running.sync().get().credentials(early.id())).isEqualTo(early);
             assertThat(running.sync().get().credentials(late.id())).isEqualTo(late);
             assertThat(running.sync().get().isRevoked(banned)).isTrue();

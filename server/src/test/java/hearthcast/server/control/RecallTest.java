@@ -32,6 +32,7 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Key;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.cli.CatalogCommands;
 import hearthcast.server.cli.StatusCommand;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.TestCaches;
@@ -40,6 +41,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,7 +118,7 @@ class RecallTest {
         assertThat(server.get().isRevoked(banned)).isTrue();
         assertThat(server.originCapBytesPerS()).isEqualTo(originShareOf(1_000_000));
         assertThat(server.isPurged(1)).isTrue();
-        assertThat(server.catalog().titles()).extracting(Title::name).containsExactly("kept");
+        assertThat(server.catalog().titles()).extracting(Title::name).containsExactly("kept", "later");
         assertThat(control.allocateTitles(1)).isGreaterThan(100_000);
         inForce(control.purge("later"));
         assertThat(server.isPurged(100_000)).isTrue();
@@ -343,11 +345,11 @@ class RecallTest {
 
         cluster.restoreControl(backup);
 
-        assertThat(control.listing().pageOf(0).withdrawn()).hasSize(CatalogPage.IDS);
+        assertThat(control.listing().pageOf(0).titles()).hasSize(CatalogPage.IDS);
     }
 
     @Test
-    void aNameKeepsItsLaterEditionIfTheBackupsIsGone() throws Exception {
+    void aNameKeepsItsLaterEditionWhateverBecameOfTheBackups() throws Exception {
         DirectorySync server = cluster.followAll(running).getFirst().sync();
         Title channel = TestCluster.title(2, "channel");
         control.load(List.of(
@@ -365,7 +367,7 @@ class RecallTest {
         inForce(control.listing().version());
         assertThat(Stream.of("purged", "kept", "channel")
                         .map(name -> server.titleNamed(name).id()))
-                .containsExactly(3, 1, 5);
+                .containsExactly(3, 4, 5);
     }
 
     @Test
@@ -674,7 +676,7 @@ class RecallTest {
         cluster.restoreControl(backup);
 
         inForce(control.listing().version());
-        assertThat(server.listing().titles()).extracting(Title::id).containsExactly(0, 4);
+        assertThat(server.listing().titles()).extracting(Title::id).containsExactly(2, 4);
         assertThat(server.catalog().titles()).extracting(Title::id).containsExactly(0, 1, 2, 3, 4);
     }
 
@@ -811,6 +813,132 @@ class RecallTest {
     }
 
     @Test
+    void whatWasPublishedUnpublishedOrRankedSinceTheBackupStaysSo() throws Exception {
+        cluster.followAll(running);
+        control.load(
+                List.of(TestCluster.title(0, "ranked"), TestCluster.title(1, "gone"), TestCluster.title(2, "recut")));
+        control.fallbacks(Map.of("gone", OLD_CDN, "recut", OLD_CDN));
+        ControlBackup.save(control, backup);
+        control.fallbacks(Map.of("gone", ""));
+        control.unpublish("gone");
+        for (String name : List.of("recut", "new", "new")) {
+            control.commit(TestCluster.title(control.begin(name, "", false), name));
+        }
+        control.fallbacks(Map.of("new", NEW_CDN));
+        inForce(control.popularity(Map.of("ranked", 0.75, "recut", 0.0, "new", 0.25)));
+        Listing before = control.listing();
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.listing().pagesByNumber()).isEqualTo(before.pagesByNumber());
+        // The manual of 0.5.0 has it run again.
+        assertThat(new CommandLine(new CatalogCommands.Unpublish())
+                        .execute(
+                                "--title",
+                                "gone",
+                                "--cluster",
+                                cluster.dir().path().toString()))
+                .isZero();
+    }
+
+    @Test
+    void aLateServerBringsItsCatalogueBackExceptForWhatWasChangedMeanwhile() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        List<String> names = List.of("gone", "back", "dropped", "ranked");
+        control.load(names.stream()
+                .map(name -> TestCluster.title(names.indexOf(name), name))
+                .toList());
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            control.unpublish("gone");
+            control.unpublish("back");
+            control.load(List.of(TestCluster.title(4, "dropped"), TestCluster.title(5, "new")));
+            long version = control.popularity(Map.of("ranked", 0.25));
+            eventually("it has that", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.commit(TestCluster.title(1, "back"));
+        control.unpublish("dropped");
+        long version = control.popularity(Map.of("ranked", 0.75));
+
+        DirectorySync late = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> late.listing().version() > version);
+        assertThat(control.listing().titles())
+                .extracting(Title::name)
+                .containsExactlyInAnyOrder("back", "ranked", "new");
+        assertThat(control.listing().titleNamed("ranked").popularity()).isEqualTo(0.75);
+    }
+
+    @Test
+    void aRestoreAmongServersWhoseDisksMayAllBeOldTakesNoTitleWithoutANonce() throws Exception {
+        try (Resources earlier = new Resources()) {
+            cluster.followAll(earlier);
+            ControlBackup.save(control, backup);
+            inForce(control.leaveOut(1));
+        }
+        cluster.stopControl();
+        for (Server server : cluster.dir().spec().servers()) {
+            if (server.role() != Role.CONTROL) {
+                begin(server, cluster.dir().dataDir(server));
+            }
+        }
+
+        cluster.restoreControl(backup);
+
+        assertThatThrownBy(() -> control.begin("film", "", false)).hasMessageContaining("upgrade");
+    }
+
+    @Test
+    void aRestoreAmongServersThatKeptRunningTakesTitlesWithoutANonce() throws Exception {
+        cluster.followAll(running);
+        ControlBackup.save(control, backup);
+        inForce(control.leaveOut(1));
+
+        cluster.restoreControl(backup);
+
+        assertThat(control.begin("film", "", false)).isPositive();
+    }
+
+    @Test
+    void aRestoreIsRefusedBesideAReplicaThatIsPausedElsewhere() throws Exception {
+        ControlBackup.save(control, backup);
+        cluster.stopControl();
+        Server paused = cluster.dir().spec().controls().getLast();
+        running.add(new ServerSocket()).bind(paused.socket(paused.adminPort()));
+        Server here = cluster.dir().spec().controls().getFirst();
+
+        assertThatThrownBy(() -> ControlBackup.restore(
+                        backup, cluster.dir(), Map.of(here, cluster.dir().dataDir(here))))
+                .hasMessageContaining("control is running");
+    }
+
+    @Test
+    void aReplicasFolderThatLeadsToAnotherDiskIsRestoredThere() throws Exception {
+        control.leaveOut(3);
+        ControlBackup.save(control, backup);
+        control.leaveOut(4);
+        cluster.stopControl();
+        Path folder = Replicas.dir(
+                cluster.dir().dataDir(cluster.dir().spec().controls().getFirst()));
+        Path disk = Files.move(folder, temp.resolve("disk"));
+        Files.createSymbolicLink(folder, disk);
+
+        cluster.restoreControl(backup);
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+
+        assertThat(control.listing().settings().leftOutPpm()).isEqualTo(3);
+        assertThat(folder).isSymbolicLink();
+        assertThat(disk.toFile().list())
+                .filteredOn(name -> name.contains("before-restore"))
+                .hasSize(2)
+                .allSatisfy(name ->
+                        assertThat(disk.resolve(name).resolve("snapshot")).exists());
+    }
+
+    @Test
     void aServerThatWasRemovedAfterTheBackupIsNotAwaited() throws Exception {
         ControlBackup.save(control, backup);
         String toml = ClusterFile.write(cluster.dir().spec());
@@ -861,8 +989,11 @@ class RecallTest {
     }
 
     private DirectorySync beginEmpty(Server server) throws IOException {
+        return begin(server, Files.createDirectory(temp.resolve(server.name())));
+    }
+
+    private DirectorySync begin(Server server, Path disk) throws IOException {
         AdminServer admin = running.add(AdminServer.start(cluster.dir(), server));
-        Path disk = Files.createDirectory(temp.resolve(server.name()));
         DirectorySync sync = running.add(DirectorySync.begin(cluster.dir(), server, disk, admin));
         admin.ready();
         return sync;
