@@ -121,7 +121,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.join = join;
         this.dataDir = dataDir;
         this.enrolled = Enrolment.credentials(join, region, dataDir);
-        this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir);
+        this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir, enrolled);
         this.socket = new RoutedSocket(socket, directory);
         this.nat = new OwnNat(loop, this.socket, this.socket::ownAddresses);
         this.transfers = loop.call(() -> new HomeTransport(loop, socket, this.socket::route));

@@ -69,6 +69,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private final Doubts doubts = new Doubts();
     private final Revocation revocation;
     private volatile @Nullable Credentials me;
+    private volatile @Nullable Credentials watchesAs;
     private volatile @Nullable Reckoning calendar;
     private volatile long doubtedNs = System.nanoTime() - DOUBTS_APART.toNanos();
     private volatile long polledNs = System.nanoTime();
@@ -117,8 +118,15 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     /** Returns at once if there is a cached copy, and otherwise when a server has supplied one. */
     public static HomeDirectory start(JoinFile join, int region, Path dataDir) throws IOException {
+        return start(join, region, dataDir, null);
+    }
+
+    /** The same for an enrolled home, which may be told of changes from its first poll on. */
+    public static HomeDirectory start(JoinFile join, int region, Path dataDir, @Nullable Credentials enrolled)
+            throws IOException {
         HomeDirectory directory =
                 new HomeDirectory(join, new TrustStore(join), region, dataDir, new ExcerptFiles(dataDir));
+        directory.watchesAs = enrolled;
         directory.markReadyIfListed();
         directory.repeat(directory::poll);
         directory.awaitFirst(directory.ready, "a first directory");
@@ -132,6 +140,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     public void reportAs(Credentials current) {
         me = current;
+        watchesAs = current;
         if (revocation.isOpen(current.id(), listing())) {
             refreshSoon();
         }
@@ -519,7 +528,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private @Nullable ExcerptReply pull(URI source, ExcerptQuery query, boolean followsUp) {
         try {
             long askedMs = nowMs();
-            String parameters = watch.application(me)
+            String parameters = watch.application(watchesAs)
                     + urgency().inQuery()
                     + query.inQuery()
                     + (followsUp ? "&" + ExcerptReply.FOLLOWS_UP : "");
