@@ -8,8 +8,10 @@ import hearthcast.common.process.Resources;
 import hearthcast.raft.Replica;
 import hearthcast.raft.StateMachine;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -93,14 +95,19 @@ public final class Refounding {
 
     /** A mount point cannot be renamed, and renaming a link would leave its disk behind. */
     private static boolean isFixed(Path dir) {
+        return Files.exists(dir) && (Files.isSymbolicLink(dir) || isMountPoint(dir));
+    }
+
+    /** No file can be renamed out of one. The device's number would miss a bind mount. */
+    private static boolean isMountPoint(Path dir) {
+        Path probe = dir.resolve(dir.getFileName() + ".probe");
         try {
-            return Files.exists(dir)
-                    && (Files.isSymbolicLink(dir)
-                            || !Files.getFileStore(dir)
-                                    .equals(Files.getFileStore(
-                                            dir.toAbsolutePath().resolveSibling(""))));
-        } catch (IOException _) {
-            return false; // In a chroot, the table of mounts may not show it.
+            Files.write(probe, new byte[0]);
+            Files.delete(Files.move(probe, dir.resolveSibling(probe.getFileName()), StandardCopyOption.ATOMIC_MOVE));
+            return false;
+        } catch (IOException e) {
+            IoUtil.delete(probe.toFile(), true);
+            return e instanceof AtomicMoveNotSupportedException;
         }
     }
 
