@@ -54,6 +54,7 @@
 | Lead | Verdict | Evidence |
 |---|---|---|
 | A freed disk does not rejoin | fixed | [Entry](../bugs/freed_disk_does_not_rejoin.md) |
+| Health does not name a full disk | open | Seen again: Ratis's election thread died as it stored its vote, and told nobody. |
 | `control resume` on new hosts asks for a restart | fixed, with no JUnit test | [Entry](../bugs/control_port_change_passes.md) |
 | A server that restarts cannot pass a waiver on | left | A witness must not forget what it once said, and one that has only a peer's word may have. `control waive` can be repeated. |
 | A middle admin token | fixed | [Entry](../bugs/second_admin_token_is_forgotten.md) |
