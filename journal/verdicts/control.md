@@ -35,7 +35,7 @@
 | K64 | impossible | To a home or server that has not heard of the change, the thief is the owner. |
 | K70; K71, a silent server | impossible | The silent may know of a revocation, a key or a lower cap, or hold the share. So going on takes the operator's word: `control waive`, `control resume` or `apply --stopped`. |
 | K71, every server on new hosts | not a bug | In one run of real processes, control resumed by itself. |
-| K72 | not reached | |
+| K72 | reproduced, not fixed | At a load of 550 on 32 cores, new groups in two of three runs of `LostDiskTest` went through 9 to 14 terms in 60 s, and committed nothing. The election timeout does not grow after a failed term. |
 | K74, servers' messages | open | `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`; [entry](../bugs/servers_nonsense_stops_homes.md) |
 | K77, a box's reads | fixed | `RolesTest.aDiskWhoseReadsHangIsReportedAndNoLongerWaitedFor`; [entry](../bugs/box_waits_for_hung_reads.md) |
 | K77, a held-back publisher | gone | Nothing holds a publisher back since 0f4df994, which removed that wait. |
