@@ -36,3 +36,5 @@ an origin forgets trims when it restarts, so it would have stayed unhealthy for 
 **What is left.** For a few seconds after a publisher dies, a keeper that has just been cut off still takes it to be running.
 
 **Test.** `RecordingsTest.wheneverAllAreHealthyAnyOneDiskMayGo` takes real origins through seeded takeovers, ends, stops, cuts, additions, retirements and disk swaps, and counts the copies on their disks after each step.
+On the code before the inventory, the parent of 35be1a28, seeds 2 and 3 of CI's three fail, after steps 18 and 23.
+SEEDRUN

@@ -8,6 +8,6 @@
 
 **Fix.** No live title is listed before it has an index, so a keeper without one lacks a segment, whatever the others have. What live titles lack now also shows in `explain` and in `origin_segments_lacking`. See [the design](../inventory.md), which has the costs.
 
-**What is left.** If every disk that had an event's last indexes is lost, the rest looks like an event whose publisher died, and its keepers are healthy with it.
+**Later.** [The catalogue tells](lost_last_change_looks_healthy.md) of an end that every origin has lost.
 
 **Test.** `RecordingsTest.anOriginWithNothingOfARecordingSaysSo`.

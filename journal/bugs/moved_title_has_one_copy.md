@@ -12,6 +12,6 @@
 
 **Cost.** Publishing an in-place title again reads its links back from each origin, about 1 KB a segment.
 
-**What is left.** Nothing tells `apply` that a silent origin has newer links, as it may after `--one-copy`.
+**Later.** [The catalogue tells](lost_last_change_looks_healthy.md) of links that `--one-copy` has left on a silent origin.
 
 **Test.** `OriginUploadsTest.newUrlsAreConfirmedOnlyOnceASecondOriginHasTakenThem` and `RecordingsTest.theOnlyOriginWithAnInPlaceTitlesNewUrlsIsNotRetired`. A first test stopped the second origin, and passed without the fix: the bug needs one that answers with its old links.

@@ -56,10 +56,12 @@ public final class AdminClient implements AutoCloseable {
     private final @Nullable TrustStore trust;
     private final @Nullable AdminTokens tokens;
     private final Duration timeout;
-    private final int extensions;
+
+    /** Unless this is null, the timeout is for silence. */
+    private final @Nullable Runnable onArrival;
 
     private AdminClient(Connections http, @Nullable TrustStore trust, @Nullable AdminTokens tokens, Duration timeout) {
-        this(http, trust, tokens, timeout, 0);
+        this(http, trust, tokens, timeout, null);
     }
 
     private AdminClient(
@@ -67,8 +69,8 @@ public final class AdminClient implements AutoCloseable {
             @Nullable TrustStore trust,
             @Nullable AdminTokens tokens,
             Duration timeout,
-            int extensions) {
-        this.extensions = extensions;
+            @Nullable Runnable onArrival) {
+        this.onArrival = onArrival;
         this.http = http;
         this.trust = trust;
         this.tokens = tokens;
@@ -115,7 +117,12 @@ public final class AdminClient implements AutoCloseable {
 
     /** The same, but {@link #send} waits on for as long as more of the reply arrives within each such time. */
     public AdminClient withTimeoutForSilence(Duration limit) {
-        return new AdminClient(http, trust, tokens, limit, MOST_EXTENSIONS);
+        return withTimeoutForSilence(limit, () -> {});
+    }
+
+    /** The listener runs whenever some does. */
+    public AdminClient withTimeoutForSilence(Duration limit, Runnable listener) {
+        return new AdminClient(http, trust, tokens, limit, listener);
     }
 
     public <T> T get(Server server, String path, Class<T> type) throws IOException {
@@ -215,14 +222,14 @@ public final class AdminClient implements AutoCloseable {
     private <T> HttpResponse<T> attempt(
             URI uri, String method, byte[] body, String token, HttpResponse.BodyHandler<T> reader) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(uri).method(method, publisher(body));
-        Arrivals<T> arrivals = new Arrivals<>(reader);
-        Future<HttpResponse<T>> response = http.send(request, token, extensions > 0 ? arrivals : reader);
+        Arrivals<T> arrivals = onArrival == null ? null : new Arrivals<>(reader, onArrival);
+        Future<HttpResponse<T>> response = http.send(request, token, arrivals != null ? arrivals : reader);
         try {
-            for (int left = extensions; ; left--) {
+            for (int left = MOST_EXTENSIONS; ; left--) {
                 try {
                     return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException e) {
-                    if (left == 0 || !arrivals.takeAny()) {
+                    if (left == 0 || arrivals == null || !arrivals.takeAny()) {
                         throw e;
                     }
                 }

@@ -10,9 +10,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Notices that more of a reply has come, which tells a slow server from a silent one. */
 final class Arrivals<T> implements HttpResponse.BodyHandler<T> {
     private final HttpResponse.BodyHandler<T> reader;
+    private final Runnable listener;
     private final AtomicBoolean any = new AtomicBoolean();
 
-    Arrivals(HttpResponse.BodyHandler<T> reader) {
+    Arrivals(HttpResponse.BodyHandler<T> reader, Runnable listener) {
+        this.listener = listener;
         this.reader = reader;
     }
 
@@ -24,6 +26,7 @@ final class Arrivals<T> implements HttpResponse.BodyHandler<T> {
     @Override
     public HttpResponse.BodySubscriber<T> apply(HttpResponse.ResponseInfo head) {
         any.set(true);
+        listener.run();
         HttpResponse.BodySubscriber<T> body = reader.apply(head);
         return new HttpResponse.BodySubscriber<>() {
             @Override
@@ -39,6 +42,7 @@ final class Arrivals<T> implements HttpResponse.BodyHandler<T> {
             @Override
             public void onNext(List<ByteBuffer> bytes) {
                 any.set(true);
+                listener.run();
                 body.onNext(bytes);
             }
 

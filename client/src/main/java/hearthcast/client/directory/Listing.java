@@ -171,6 +171,18 @@ public final class Listing implements SignedDirectory {
         return publication != null && publication.inPlace();
     }
 
+    /** Control hears of a channel's end some time after it. */
+    public boolean isKnownToHaveEnded(int title) {
+        Publication publication = publication(title);
+        return publication != null && publication.ended();
+    }
+
+    /** An origin whose links of this title are older has URLs that were replaced. */
+    public long leastLinksVersion(int title) {
+        Publication publication = publication(title);
+        return publication == null ? 0 : publication.linksVersion();
+    }
+
     /**
      * Where else this edition plays, if the operator has said. A replaced one plays nowhere else: its successor inherited
      * its folder, and nothing shows whose files are there now.

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The catalogue's rules. A command is checked in full before it changes anything. The apply thread owns it. */
@@ -94,6 +95,12 @@ final class CatalogRules {
             case Command.StandBy(int edition) -> countStandbys(edition, 1, nowMs);
             case Command.StandDown(int edition) -> countStandbys(edition, -1, nowMs);
             case Command.End(int edition) -> end(edition);
+            case Command.EndStored(int edition) -> {
+                end(edition);
+                amend(edition, nowMs, Publication::withEnd);
+            }
+            case Command.Relink(int edition, long version) ->
+                amend(edition, nowMs, was -> was.withLinksVersion(version));
             case Command.Discard(List<Integer> ids) ->
                 eraseUnlisted(ids, id -> !page(id).withdrawn().containsKey(id));
             case Command.Expire(List<Integer> ids) -> eraseUnlisted(ids, this::isReplaced);
@@ -279,13 +286,20 @@ final class CatalogRules {
     }
 
     private void countStandbys(int edition, int more, long nowMs) {
-        Title title = page(edition).titles().get(edition);
-        if (title == null) {
+        if (!page(edition).titles().containsKey(edition)) {
             throw new BadInput("title id " + edition + " has been unpublished or replaced");
         }
-        Publication loaded = new Publication(title.name(), "", false, nowMs);
-        Map<Integer, Publication> publications = edit(edition).publications;
-        publications.put(edition, publications.getOrDefault(edition, loaded).withMoreStandbys(more));
+        amend(edition, nowMs, was -> was.withMoreStandbys(more));
+    }
+
+    /** Does nothing unless the edition is published. */
+    private void amend(int edition, long nowMs, UnaryOperator<Publication> change) {
+        Title title = page(edition).titles().get(edition);
+        if (title != null) {
+            Publication loaded = new Publication(title.name(), "", false, nowMs);
+            Map<Integer, Publication> publications = edit(edition).publications;
+            publications.put(edition, change.apply(publications.getOrDefault(edition, loaded)));
+        }
     }
 
     /** Also true once it is listed, since the answer may have been lost. */

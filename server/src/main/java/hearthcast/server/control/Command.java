@@ -143,6 +143,12 @@ sealed interface Command {
     /** This live edition's programme is over, so no audience is expected for it any more. */
     record End(int edition) implements OfCatalog {}
 
+    /** The same, on the word of an origin that has its last index. */
+    record EndStored(int edition) implements OfCatalog {}
+
+    /** This in-place edition has new URLs, which too few origins hold to vouch for each other. */
+    record Relink(int edition, long linksVersion) implements OfCatalog {}
+
     /** Purges those of these uploads that have never been listed. */
     record Discard(List<Integer> ids) implements OfCatalog {
         public Discard {

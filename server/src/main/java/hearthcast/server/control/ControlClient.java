@@ -152,6 +152,11 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.StandDown(edition));
     }
 
+    /** Notes that origins must have this version of an in-place edition's links. */
+    public long relink(int edition, long linksVersion) throws IOException {
+        return change(new Command.Relink(edition, linksVersion));
+    }
+
     /** Publishes many titles under ids of the caller's choosing, a batch at a time. Safe to repeat. */
     public long load(List<Title> titles) throws IOException {
         List<Title> batch = new ArrayList<>();

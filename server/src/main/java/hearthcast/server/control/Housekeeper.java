@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. It also notes the end of announced events. */
+/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. It also notes the end of live titles. */
 final class Housekeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
@@ -72,11 +72,11 @@ final class Housekeeper implements AutoCloseable {
 
     /** Only the origins know, since a channel can end while control is away. */
     private void noteEnds(Listing now) throws IOException, InterruptedException {
-        List<Integer> announced = now.titles().stream()
-                .filter(title -> title.live() && title.announcedViewers() > 0)
+        List<Integer> running = now.titles().stream()
+                .filter(title -> title.live() && !now.isKnownToHaveEnded(title.id()))
                 .map(Title::id)
                 .toList();
-        Set<Integer> ended = announced.isEmpty()
+        Set<Integer> ended = running.isEmpty()
                 ? Set.of()
                 : ServerSurvey.of(
                                 client,
@@ -89,8 +89,8 @@ final class Housekeeper implements AutoCloseable {
                         .stream()
                         .flatMap(Arrays::stream)
                         .collect(Collectors.toSet());
-        for (int edition : announced.stream().filter(ended::contains).toList()) {
-            log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
+        for (int edition : running.stream().filter(ended::contains).toList()) {
+            log.commit(ControlEntry.REPEATABLE, new Command.EndStored(edition));
         }
     }
 

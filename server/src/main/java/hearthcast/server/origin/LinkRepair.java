@@ -33,6 +33,9 @@ final class LinkRepair implements Chores.Round {
     /** Titles whose links have come from one origin, which may have had old ones. */
     private final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
 
+    /** The last directory that knew of no newer links than this origin has. */
+    private long metVersion;
+
     private volatile @Nullable String problem = "not compared with the other origins yet";
 
     LinkRepair(OriginStore store, Supplier<Listing> listing, OtherOrigins peers) {
@@ -77,8 +80,27 @@ final class LinkRepair implements Chores.Round {
                 failure = e.getMessage();
             }
         }
-        problem = failure;
+        problem = failure != null ? failure : behindCatalogue();
         return LOOK_EVERY;
+    }
+
+    private @Nullable String behindCatalogue() {
+        Listing now = listing.get();
+        if (now.version() != metVersion) {
+            for (Title title : now.titles()) {
+                long least = now.leastLinksVersion(title.id());
+                try {
+                    if (least > 0 && store.permit(title.id()).stamp() < least) {
+                        return "'" + title.name()
+                                + "' was given newer ones; start the origin that has them, or publish it again";
+                    }
+                } catch (IOException e) {
+                    return e.toString();
+                }
+            }
+            metVersion = now.version();
+        }
+        return null;
     }
 
     private void compare(Server peer, int title) throws IOException {

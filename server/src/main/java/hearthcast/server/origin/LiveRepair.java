@@ -49,8 +49,9 @@ final class LiveRepair implements Chores.Round {
      * @param listedBy the published edition that it was counted for
      * @param newestIndex the key of the edition's own newest index on the disk, or -1
      * @param isFinal whether no later index can list more of the edition
+     * @param hasEnded by the catalogue
      */
-    private record Count(int listedBy, long newestIndex, boolean isFinal, long lacking) {}
+    private record Count(int listedBy, long newestIndex, boolean isFinal, boolean hasEnded, long lacking) {}
 
     /** An unbroken run of indexes that a publisher has sent, by key, with the {@link Keepers#bits} at the last. */
     private record Feed(long first, long last, long lastNs, long keepers, boolean beganUnlisted) {}
@@ -193,6 +194,7 @@ final class LiveRepair implements Chores.Round {
         return System.nanoTime() - kept.restsUntilNs >= 0
                 && (count.lacking > 0
                         || suspected.contains(edition.id())
+                        || count.hasEnded != listing.get().isKnownToHaveEnded(edition.id())
                         || (feed != null && count.newestIndex < feed.first));
     }
 
@@ -243,7 +245,7 @@ final class LiveRepair implements Chores.Round {
             // What cannot be looked at is not known to be there.
             Title lister = lister(edition);
             kept.obstacle = "cannot read the disk: " + e;
-            kept.count = new Count(idOf(lister), -1, false, lister == null ? 0 : 1);
+            kept.count = new Count(idOf(lister), -1, false, false, lister == null ? 0 : 1);
         }
     }
 
@@ -256,6 +258,7 @@ final class LiveRepair implements Chores.Round {
         int id = edition.id();
         Title lister = lister(edition);
         boolean isCurrent = idOf(lister) == id;
+        boolean hasEnded = listing.get().isKnownToHaveEnded(id);
         NavigableSet<Long> indexes = store.stock(id, TrackLayout.INDEX_TRACK);
         long newestIndex = indexes.isEmpty() ? -1 : indexes.last();
         Inventory inventory = lister == null ? null : inventory(lister.id());
@@ -274,13 +277,15 @@ final class LiveRepair implements Chores.Round {
                 && !lacking.isEmpty()
                 && lacking.removeIf(Objects.requireNonNullElse(Inventory.at(store, id), Inventory.NONE)
                         .slidOut());
+        boolean lacksEnd = hasEnded && inventory != null && !inventory.hasEnded();
         // No title is listed before it has an index. An edition inherits only at its start, so for an earlier one any
         // will do.
         return new Count(
                 idOf(lister),
                 newestIndex,
                 inventory != null && !mayBeDeleted && (inventory.hasEnded() || !isCurrent),
-                Math.max(lacking.size(), isCurrent && indexes.isEmpty() ? 1 : 0));
+                hasEnded,
+                Math.max(lacking.size(), isCurrent && (indexes.isEmpty() || lacksEnd) ? 1 : 0));
     }
 
     private @Nullable Inventory inventory(int title) throws IOException {

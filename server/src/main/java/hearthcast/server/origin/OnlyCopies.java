@@ -84,7 +84,7 @@ public final class OnlyCopies {
         Set<Long> unmatched = new HashSet<>();
         if (listing.isCurrent(title) && !answering.containsAll(leaving)) {
             Inventory inventory = inventory(title.id());
-            if (inventory == null && title.live()) {
+            if ((inventory == null && title.live()) || areLinksOld(title.id())) {
                 return true;
             }
             unmatched.addAll(
@@ -134,6 +134,17 @@ public final class OnlyCopies {
             }
         }
         return keys;
+    }
+
+    /** Whether the catalogue tells of URLs that no origin which stays has. */
+    private boolean areLinksOld(int title) {
+        long least = listing.leastLinksVersion(title);
+        return least > 0
+                && staying(title).stream()
+                        .allMatch(origin -> ask(origin, OriginRoutes.LINKS, title, List.of(), Links.Summary.class)
+                                        .permit()
+                                        .stamp()
+                                < least);
     }
 
     /** Whether it has URLs or headers of an in-place title that are newer than those of every origin that stays. */

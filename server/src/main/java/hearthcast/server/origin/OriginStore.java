@@ -608,7 +608,7 @@ final class OriginStore implements AutoCloseable {
         return titleLocks.get(Math.floorMod(title, LOCKS));
     }
 
-    private Links.Permit permit(int title) throws IOException {
+    Links.Permit permit(int title) throws IOException {
         return disk.list(() -> Objects.requireNonNullElse(links.permit(title), Links.Permit.NONE));
     }
 

@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -244,12 +245,14 @@ final class OriginWatch implements AutoCloseable {
         return call(origin, () -> http.withTimeout(callTimeout).send(origin, method, path, body), giveUp);
     }
 
-    /** For a large answer, which may take as long as a slow link needs. */
+    /** For a large answer, which may take as long as a slow link needs, and may hold probes up in that link's queue. */
     byte[] download(Server origin, String path, byte[] question) throws IOException {
+        AtomicLong arrivedNs = new AtomicLong(System.nanoTime() - PROBE_TIMEOUT.toNanos());
+        AdminClient patient = http.withTimeoutForSilence(callTimeout, () -> arrivedNs.set(System.nanoTime()));
         return call(
                 origin,
-                () -> http.withTimeoutForSilence(callTimeout).send(origin, "POST", path, question),
-                () -> isSilent(origin));
+                () -> patient.send(origin, "POST", path, question),
+                () -> isSilent(origin) && System.nanoTime() - arrivedNs.get() >= PROBE_TIMEOUT.toNanos());
     }
 
     private byte[] call(Server origin, Callable<byte[]> exchange, BooleanSupplier giveUp) throws IOException {

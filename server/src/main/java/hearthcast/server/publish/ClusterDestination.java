@@ -324,6 +324,11 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     }
 
     @Override
+    public void requireLinks(int title) throws IOException {
+        control.relink(title, linksVersion(title));
+    }
+
+    @Override
     public long linksVersion(int title) throws IOException {
         return origins.linksVersion(title);
     }

@@ -140,6 +140,9 @@ public interface Destination {
         throw new BadInput("this destination cannot serve titles in place");
     }
 
+    /** Keeps the title's present links from being lost unnoticed, though too few origins have them. */
+    default void requireLinks(int title) throws IOException {}
+
     /** Changes whenever the URLs or headers of an in-place title do. */
     default long linksVersion(int title) throws IOException {
         return 0;

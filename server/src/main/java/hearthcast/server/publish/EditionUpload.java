@@ -274,7 +274,11 @@ public final class EditionUpload {
             }
             if (isSame && access != null) {
                 relinks = true;
-                wasSafe = isSafe(id, takeStock(id));
+                Stocktake linked = takeStock(id);
+                wasSafe = isSafe(id, linked);
+                if (oneCopy && !lacking(id, linked::enoughHold).isEmpty()) {
+                    destination.requireLinks(id);
+                }
             }
             return isSame;
         }

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the cap is split between origins and the servers that supply the directory. */
 class DirectoryShareTest {
@@ -126,6 +127,25 @@ class DirectoryShareTest {
                 }
             });
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a scheduler that is removed loses its share without confirming",
+            withExceptions = AssertionError.class)
+    void aSchedulerThatIsRemovedWhileCutOffStillCounts() {
+        ClusterSpec before = cluster(3);
+        CapSplit known = CapSplit.NONE.withDirectory(CAP, before, 1);
+        long itsShare = known.shareOf(before.regions().getFirst().schedulers().getLast())
+                .granted();
+
+        CapSplit after = confirmedByAll(known.change(CAP, cluster(2), 2), cluster(2), 2);
+
+        assertThat(senders(cluster(2)).stream()
+                                .mapToLong(server -> after.shareOf(server).granted())
+                                .sum()
+                        + itsShare)
+                .isLessThanOrEqualTo(CAP);
     }
 
     /** Servers take any later version at any time, while the cap changes and schedulers are added. */

@@ -120,6 +120,10 @@ final class ChangingOrigins implements AutoCloseable {
         doorways.get(index).slowTo(bytesPerS);
     }
 
+    long bytesOfCallsTo(int index) {
+        return doorways.get(index).passedBytes();
+    }
+
     void heal() throws Exception {
         for (Doorway doorway : doorways) {
             doorway.shut(false);

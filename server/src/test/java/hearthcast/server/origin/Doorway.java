@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Passes TCP connections on to another address, unless it is shut. */
 final class Doorway implements AutoCloseable {
@@ -15,6 +16,7 @@ final class Doorway implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket();
     private final Set<Socket> sockets = new HashSet<>();
     private final InetSocketAddress to;
+    private final LongAdder passed = new LongAdder();
     private boolean isShut;
     private volatile Duration pause = Duration.ZERO;
 
@@ -32,6 +34,10 @@ final class Doorway implements AutoCloseable {
             }
             sockets.clear();
         }
+    }
+
+    long passedBytes() {
+        return passed.sum();
     }
 
     /** For each connection. */
@@ -78,6 +84,7 @@ final class Doorway implements AutoCloseable {
             byte[] piece = new byte[PIECE_BYTES];
             for (int size = 0; size >= 0; size = from.getInputStream().read(piece)) {
                 onTo.getOutputStream().write(piece, 0, size);
+                passed.add(size);
                 Thread.sleep(pause.multipliedBy(size).dividedBy(PIECE_BYTES));
             }
         } catch (IOException | InterruptedException _) {

@@ -120,6 +120,28 @@ class RecordingsTest {
     }
 
     @Test
+    void theFirstPartOfAnEventIsNotHealthyOnceItsEndIsLost() throws Exception {
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
+            origins.takeOver();
+            origins.heal();
+            origins.stop(1);
+            origins.record(true);
+            eventually(
+                    "control hears of the end", () -> origins.control.listing().isKnownToHaveEnded(origins.edition()));
+
+            origins.swapDisk(0);
+            origins.startAll();
+
+            for (int origin : origins.members) {
+                eventually(
+                        "it misses the end",
+                        () -> origins.problem(origin)
+                                .contains("1 missing or damaged in 1 titles; the other origins lack"));
+            }
+        }
+    }
+
+    @Test
     void halfARecordingIsNeitherHealthyNorEnoughToRetireTheWholeOne() throws Exception {
         try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
             origins.takeOver();

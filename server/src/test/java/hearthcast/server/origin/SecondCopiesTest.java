@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.control.TestCluster;
@@ -110,6 +112,26 @@ class SecondCopiesTest {
             assertThat(spool.keys()).containsExactly(0L, 2L, 3L, 4L);
             assertThat(spool.read(0).content()).isEqualTo(TestSegments.bytes(10_000, 0));
             assertThat(spool.read(1)).isNull();
+        }
+    }
+
+    @Test
+    void aCopyThatKeepsArrivingOutlastsProbesThatFailBehindIt() throws Exception {
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 1);
+                OriginClient publisher = origins.publisher()) {
+            long key = SegmentKey.of(origins.control.begin("film", "", false), 0, 0);
+            publisher.put(List.of(Signer.of(origins.dir.manifestSigningKey()).sign(key, new byte[4_000_000])));
+            origins.slow(0, 1_000_000);
+            Server peer = origins.origin(0);
+            // Its probes are refused, since no origin has this index. They begin once the copy is under way.
+            Server asker = new Server(Role.ORIGIN, "", -1, peer.host(), 1, 2, 3, 0);
+            try (OriginWatch watch = new OriginWatch(
+                    AdminClient.server(origins.dir),
+                    asker,
+                    () -> origins.bytesOfCallsTo(0) > 1_000_000 ? List.of(peer) : List.of())) {
+                assertThat(OtherOrigins.copies(watch, peer, List.of(key))).hasSize(1);
+                eventually("its probes fail", () -> watch.isSilent(peer));
+            }
         }
     }
 
