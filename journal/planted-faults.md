@@ -8,6 +8,7 @@ A model read the checks of 0.5.0, and listed those that were blind or had been l
 | T8 | A lease paid twice | Records in which two totals overlap, a total covers a lease that was paid alone, or one is a byte over its proofs | `CheckerTest.brokenRecords` |
 | T9 | A total's earlier leases | A record with a proved lease that was never held | The same |
 | T10 | A total lost before it is sent | A record in which a box drops one | The same |
+| T11 | A real origin's share moving | An origin keeps its share after its lease; control never reviews shares; it does not wait for most of control | `MovingShareTest` for the first two; `LeasedCapTest.aShareStaysPut...`, with 1,600,000 usable of 1,200,000. The audit's `sites` still only prints what was sent. |
 | T12 | Datagrams and the directory under the cap | An origin sends each datagram for a shard 300 times, and pays for one | `DrillTest.livePlaylistsStayFresh...`: 3,758,000 bytes in a second, for 3,750,000 |
 | T13 | A revoked home among old disks | A scheduler does not wait for word of control | `DirectorySyncTest.aSchedulerWhoseDiskMayBeOld...` |
 | T13 | A liar's 30 slots | None: the [real fault](hoarding.md) is still there | `LiarsTest.aLiarHoldsNoMore...`, expected to fail |
@@ -18,6 +19,7 @@ A model read the checks of 0.5.0, and listed those that were blind or had been l
 | T18 | The cost of light faults | A tenth of lateness lowers the rung | `RecoveryTest.norDoTwoInARow` and `aSecondOfBrokenTransfers...` |
 | T19 | A file that grows late | None: the real fault is still there | `StandbyTest.whatAFileGains...`, expected to fail |
 | T20 | Two bad worlds getting worse | That of T18 | `SearchTest.thoseTwoKeepThePromisesAndGetNoWorse`: 20,846 downgraded for 4,323 |
+| T20 | A cluster that never starts, in `HungOriginTest` | None: [the bug is fixed](bugs/hung_origin_holds_publisher_up.md) | `anUploadReturnsToAnOrigin...`, which must now pass |
 | T21 | Whether the directory refuses anyone | It gives an empty success in place of each refusal | `DirectoryUnderCapTest.aCrowdGetsTheWholeShare...` |
 | T22 | A copied folder that lends | A copy offers its slots | `CopiedFolderTest.aCopyExpiresNoReceipt...` |
 

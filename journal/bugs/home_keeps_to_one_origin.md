@@ -8,5 +8,6 @@
 This is ported from [the unreleased work](../unreleased-work.md), where origins went by their places. That work's `journal/small-shares.md` has the designs that it compared.
 
 **Cost.** When all origins are full, that work measured 30% more bids. A viewer may hold four connections. With one origin nothing changes.
+A home whose own line is barely enough also tries other origins. On a stage it made up to three times the bids, took 0.2% more bytes, and played as much.
 
 **Test.** `SmallSharesTest`, of whose seven cases six were seen to fail first. The drill was not repeated.

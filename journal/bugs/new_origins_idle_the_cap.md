@@ -11,6 +11,9 @@
 With two origins that alone would have been worse than the bug: they need no leases, so if the first died holding all of the cap, the second could never have had any.
 So one of two needs no lease on its half, but holds the rest under one, from control, the other origin or most witnesses. Both now pledge, as three do.
 
+A model tester read that this failed for two origins of four, and for one of two if the cap changed meanwhile; the model confirmed both. A surplus now takes more than half of any even number of origins,
+and control keeps the loosest terms on which each may hold one (`theHalfThatStoodBackGetAllThatTheLostHalfCannotSend`).
+
 At first an origin that returned empty asked for its share at its start, and gave it up again 7 s later. It now asks only once it takes requests.
 
 **Not chosen.** Having such an origin take what the others turn away, and read it through: that fills the link which it is copying over, and a stuck disk cannot do it.
@@ -18,6 +21,8 @@ At first an origin that returned empty asked for its share at its start, and gav
 **Costs.**
 
 - If the first of two dies while the second stands back, the second sends nothing for about 12 s. It used to serve what it had at once.
+- If more than half of the origins are lost while the rest stand back, those have no share until one returns or is retired.
+- Half of the origins that reach neither control nor most witnesses keep only their even shares.
 - An origin that catches up while control is down gets no share until control returns, if it is one of two. The other goes on with all of it.
 - A restored control that resumes without most witnesses now holds the cap back for any two silent origins. It used to take more than half of three or more.
 

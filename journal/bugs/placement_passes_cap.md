@@ -17,6 +17,8 @@
 | A fixed share that holds placement back | Boxes could serve nobody under a small cap, and it would bind in a shortage, when placement matters most |
 | A share that schedulers ask control for | Each change starts the wait for a dead origin's lease again, and the need rises just when servers fail |
 
+A model tester read that a full cap then looked part idle. The dashboard and the alert now add `origin_placement_bytes_per_second`.
+
 **Cost.** Content gets that much less under a full cap. A `Poll` is 4 bytes longer, and each datagram costs an addition, not timed. The simulator does not charge it.
 
 **Left.** A sudden rise is charged up to 0.5 s late, and what passes half of the cap not at all. Receipts and enrolment are still not counted: they took 25 bits a second for each home, and 2 KB once. So a mass enrolment beside a full cap can pass it.

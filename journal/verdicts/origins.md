@@ -14,7 +14,7 @@
 | K86, K136 | impossible for the cap; verifying was not tried | The fallback is for homes that may reach no server, and those cannot share a budget. It is off by default. Verifying needs a proxy in place of the redirect. |
 | K87 | a removed scheduler: open; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible; replaced witnesses: not reached | `DirectoryShareTest.aSchedulerThatIsRemovedWhileCutOffStillCounts` is expected to fail. No fix was built: a lease would cut every cut-off site's look-ups to 4 KB/s. For the three, see K134. |
 | K88 | impossible | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
-| K89 | fixed, but no machine was suspended | `LeasedCapTest.aShareStaysPutWhileMostOfControl...` and `MovingShareTest` catch [the planted faults](../planted-faults/origins.md) |
+| K89 | fixed, but no machine was suspended | `LeasedCapTest.aShareStaysPutWhileMostOfControl...` and `MovingShareTest` catch [the planted faults](../planted-faults.md) |
 | K90 | impossible | A refusal is bytes too, so callers without limit cannot all get one under a cap. The connection is closed within 1.5 s, and the home tries another server. |
 | K98, K131 | fixed | `SmallSharesTest`; [the entry](../bugs/home_keeps_to_one_origin.md) |
 | K132 | fixed | `apply` refuses; see K2 |

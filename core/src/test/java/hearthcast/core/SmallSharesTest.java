@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ class SmallSharesTest {
     private final Stage stage = new Stage(Stage.SHARD_A);
     private final List<Scripted> queued = new ArrayList<>();
     private final Ending ending = new Ending();
+    private long carriedBytes;
 
     SmallSharesTest() {
         stage.catalog = Stage.film(SEGMENTS);
@@ -60,6 +62,35 @@ class SmallSharesTest {
         play(50, 48);
 
         assertThat(stage.transport.transfers).hasSizeLessThan(20 * ending.ends.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 540_000, 580_000, 700_000})
+    void aHomeOnAThinLineDoesNoWorseForHavingAChoice(int lineBytesPerS) {
+        SmallSharesTest alone = new SmallSharesTest();
+        alone.playOverLine(1, lineBytesPerS);
+        playOverLine(6, lineBytesPerS);
+        assertThat(played()).isGreaterThanOrEqualTo(alone.played());
+        assertThat(carriedBytes).isLessThanOrEqualTo(alone.carriedBytes * 101 / 100);
+    }
+
+    private int played() {
+        return Collections.frequency(ending.ends, "PLAYED");
+    }
+
+    private void playOverLine(int origins, int bytesPerS) {
+        stage.origins(origins, 100_000_000);
+        shareLine(bytesPerS);
+        stage.runMs(2_000);
+        play(50, 1);
+    }
+
+    private void shareLine(int bytesPerS) {
+        queued.removeIf(transfer -> !transfer.isHonoured());
+        List<Scripted> open = List.copyOf(queued);
+        open.forEach(transfer -> transfer.receive(bytesPerS / STEPS_PER_S / open.size()));
+        carriedBytes += open.isEmpty() ? 0 : bytesPerS / STEPS_PER_S;
+        stage.after(1_000_000 / STEPS_PER_S, () -> shareLine(bytesPerS));
     }
 
     private List<Long> origins(int count, int shareBytesPerS) {

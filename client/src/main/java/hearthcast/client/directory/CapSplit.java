@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  * @param tenures the origins', by index, other than {@link Tenure#FIXED}
  * @param seats by index, the one place from which each origin's share may be used, once an origin has claimed it
  * @param needs by address, what each scheduler has asked for beyond its usual share
+ * @param surpluses the loosest {@linkplain LeaseTerms#forSurplus terms for a surplus} of each origin that last pledged among an even number
  * @param termsVersion see {@link CapTable}
  */
 public record CapSplit(
@@ -53,8 +54,11 @@ public record CapSplit(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Long> needs,
 
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, LeaseTerms> surpluses,
+
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long termsVersion) {
-    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
+    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
 
     /** Under any cap, even 0, a scheduler may send about two heads a second. Otherwise no revocation would reach a home. */
     public static final long LEAST_OF_SCHEDULER = 4_000;
@@ -127,6 +131,12 @@ public record CapSplit(
         needs.keySet().retainAll(directory.keySet());
         needs.values().removeIf(more -> more <= 0);
         needs = Collections.unmodifiableMap(needs);
+        Map<Integer, Tenure> known = tenures;
+        surpluses = new TreeMap<>(surpluses);
+        surpluses
+                .keySet()
+                .removeIf(origin -> known.getOrDefault(origin, Tenure.FIXED).pledgedInVersion() == 0);
+        surpluses = Collections.unmodifiableMap(surpluses);
     }
 
     public Tenure tenure(int origin) {
@@ -140,10 +150,7 @@ public record CapSplit(
                         shares.get(origin).granted,
                         shares.get(origin).awaitsConfirmation() ? cutInVersion(origin) : 0,
                         tenure(origin),
-                        // One of 0.5.0 claims no seat, and as one of two takes whatever it is granted.
-                        seats.containsKey(origin)
-                                && termsVersion > 0
-                                && tenure(origin).pledgedInVersion() == termsVersion))
+                        shares.get(origin).held > keptWithoutSurplus(origin) ? surplusTerms(origin) : LeaseTerms.NONE))
                 .toList();
         boolean settled = termsVersion > 0
                 && directory.values().stream().noneMatch(Share::awaitsConfirmation)
@@ -209,7 +216,7 @@ public record CapSplit(
     /** Gives the share to this seat, unless another may still be sending it. */
     public CapSplit claim(int origin, String seat, long version) {
         if (admits(origin, seat)) {
-            return withSeat(origin, seat);
+            return withSeat(origin, seat).notingSurplusTerms(origin);
         }
         // The other may still run, and grant leases in this index's name.
         return shares.get(origin).held == 0 ? handOver(origin, seat, version).withOtherGrantors(version) : this;
@@ -234,7 +241,7 @@ public record CapSplit(
     public CapSplit pledge(int origin, long version) {
         return version < termsVersion || tenure(origin).retired()
                 ? this
-                : with(origin, tenure -> tenure.pledged(terms(), termsVersion));
+                : with(origin, tenure -> tenure.pledged(terms(), termsVersion)).notingSurplusTerms(origin);
     }
 
     /** Fixes every share until its origin has pledged again, since it may have grantors that control no longer asks. */
@@ -256,6 +263,20 @@ public record CapSplit(
             next = next.confirm(origin, expired.getOrDefault(origin, -1L));
         }
         return next;
+    }
+
+    /** These origins can send no more than their even shares, or what these versions give them. */
+    public CapSplit withoutSurpluses(Map<Integer, Long> lapsed) {
+        List<Share> next = new ArrayList<>(shares);
+        for (int origin = 0; origin < next.size(); origin++) {
+            Share share = next.get(origin);
+            if (lapsed.getOrDefault(origin, -1L) >= cutInVersion(origin)) {
+                next.set(
+                        origin,
+                        new Share(share.granted, keptWithoutSurplus(origin), share.loweredInVersion, share.moving));
+            }
+        }
+        return next.equals(shares) ? this : with(next, directory).raised();
     }
 
     /** Nothing for any origin, given that these may have been given all of it in versions that control has lost. */
@@ -284,7 +305,8 @@ public record CapSplit(
                 .alsoHeld(other.directory.getOrDefault(key, Share.none(version)), version));
         Map<Integer, Tenure> either = new HashMap<>(tenures);
         other.tenures.forEach((origin, tenure) -> either.merge(origin, tenure, Tenure::or));
-        return new CapSplit(bytesPerS, origins, suppliers, either, seats, needs, version).withOtherGrantors(version);
+        return new CapSplit(bytesPerS, origins, suppliers, either, seats, needs, surpluses, version)
+                .withOtherGrantors(version);
     }
 
     /** The origin has stored this version of the directory and keeps to its share in it. */
@@ -312,7 +334,7 @@ public record CapSplit(
         boolean mayHaveMore = neededBytesPerS > 0 && seats.keySet().containsAll(origins);
         Map<String, Long> next = new HashMap<>(needs);
         next.put(scheduler, mayHaveMore ? neededBytesPerS - usual(scheduler) : 0);
-        CapSplit needy = new CapSplit(bytesPerS, shares, directory, tenures, seats, next, termsVersion);
+        CapSplit needy = new CapSplit(bytesPerS, shares, directory, tenures, seats, next, surpluses, termsVersion);
         return needy.equals(this)
                 ? this
                 : needy.onNewTerms(version).lowered(version).raised();
@@ -352,6 +374,29 @@ public record CapSplit(
         return Math.max(shares.get(origin).loweredInVersion, neverLeased ? 0 : termsVersion);
     }
 
+    private LeaseTerms surplusTerms(int origin) {
+        return surpluses.getOrDefault(origin, LeaseTerms.NONE);
+    }
+
+    private long keptWithoutSurplus(int origin) {
+        Share share = shares.get(origin);
+        return surpluses.containsKey(origin) && !share.moving
+                ? Math.min(
+                        share.held, Math.max(share.granted, surplusTerms(origin).evenBytesPerS()))
+                : share.held;
+    }
+
+    /** An origin of 0.5.0 claims no seat, and takes a surplus on the word of half. */
+    private CapSplit notingSurplusTerms(int origin) {
+        if (tenure(origin).pledgedInVersion() != termsVersion) {
+            return this;
+        }
+        LeaseTerms terms = terms().forSurplus();
+        Map<Integer, LeaseTerms> next = new HashMap<>(surpluses);
+        next.compute(origin, (_, _) -> seats.containsKey(origin) && !terms.equals(terms()) ? terms : null);
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, next, termsVersion);
+    }
+
     private boolean takesShare(int origin) {
         return tenure(origin).presence() == Presence.PRESENT;
     }
@@ -370,32 +415,34 @@ public record CapSplit(
 
     private CapSplit onNewTerms(long version) {
         LeaseTerms terms = terms();
-        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, version)
+        Map<Integer, LeaseTerms> loosest = new HashMap<>(surpluses);
+        loosest.replaceAll((_, was) -> was.orForSurplus(terms.forSurplus()));
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, loosest, version)
                 .withEach(tenure -> tenure.terms().equals(LeaseTerms.NONE)
                         ? tenure
                         : tenure.pledged(tenure.terms().or(terms), tenure.pledgedInVersion()));
     }
 
     private CapSplit with(List<Share> origins, Map<String, Share> suppliers) {
-        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, needs, termsVersion);
+        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, needs, surpluses, termsVersion);
     }
 
     private CapSplit with(int origin, UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.put(origin, change.apply(tenure(origin)));
-        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, surpluses, termsVersion);
     }
 
     private CapSplit withSeat(int origin, String seat) {
         Map<Integer, String> next = new HashMap<>(seats);
         next.compute(origin, (_, _) -> seat.isEmpty() ? null : seat);
-        return new CapSplit(bytesPerS, shares, directory, tenures, next, needs, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, tenures, next, needs, surpluses, termsVersion);
     }
 
     private CapSplit withEach(UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.replaceAll((_, tenure) -> change.apply(tenure));
-        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, surpluses, termsVersion);
     }
 
     private static List<Integer> origins(ClusterSpec spec) {
@@ -417,7 +464,8 @@ public record CapSplit(
                 Collections.nCopies(Math.max(0, Collections.max(origins) + 1 - shares.size()), Share.none(version)));
         Map<String, Share> ofSuppliers = new HashMap<>();
         suppliers.forEach(key -> ofSuppliers.put(key, directory.getOrDefault(key, Share.none(version))));
-        CapSplit next = new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, termsVersion);
+        CapSplit next =
+                new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, surpluses, termsVersion);
         for (int origin = 0; origin < ofOrigins.size(); origin++) {
             if (origins.contains(origin) && tenure(origin).retired()) {
                 // The retired process may still run, and grant leases in this index's name.

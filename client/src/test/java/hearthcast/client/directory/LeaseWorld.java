@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,9 @@ final class LeaseWorld {
     final Map<Integer, Host> origins = new TreeMap<>();
     long nowUs;
     long questions;
+
+    /** By index. An origin of 0.5.0 pledges without one. */
+    IntPredicate claimsSeat = _ -> true;
 
     /** Of messages, those that are lost, and as many again that take seconds. */
     double loss;
@@ -293,7 +297,8 @@ final class LeaseWorld {
             send(host, leader, () -> {
                 if (canCommit()) {
                     commit((split, next) -> pledges
-                            ? split.claim(host.origin, "its seat", next).pledge(host.origin, version)
+                            ? (claimsSeat.test(host.origin) ? split.claim(host.origin, "its seat", next) : split)
+                                    .pledge(host.origin, version)
                             : split.confirm(host.origin, version));
                 }
             });
@@ -314,7 +319,8 @@ final class LeaseWorld {
         if (found.changeShares()) {
             send(control, control, () -> {
                 if (canCommit()) {
-                    commit((split, version) -> split.review(found.absent(), found.back(), found.expired(), version));
+                    commit((split, version) -> split.review(found.absent(), found.back(), found.expired(), version)
+                            .withoutSurpluses(found.lapsed()));
                 }
             });
         }

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link LeaseWorld} checks the cap throughout. These add what must be usable. */
@@ -19,6 +20,7 @@ class LeasedCapTest {
     void theCapHoldsUnderAnyFaultsAndAllOfItIsUsableAfterwards() {
         IntStream.range(0, Integer.getInteger("seeds", 300)).parallel().forEach(seed -> {
             LeaseWorld world = new LeaseWorld(seed, 1 + seed % 7);
+            world.claimsSeat = _ -> false;
             world.loss = seed % 3 * 0.05;
             for (int step = 0; step < 60; step++) {
                 world.run(world.random.nextDouble() * (world.random.nextBoolean() ? 2 : 20));
@@ -36,10 +38,12 @@ class LeasedCapTest {
         });
     }
 
-    @Test
-    void soItDoesWhileOriginsStandBackAndServersLag() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void soItDoesWhileOriginsStandBackAndServersLag(int fewestOrigins) {
         IntStream.range(0, Integer.getInteger("seeds", 300)).parallel().forEach(seed -> {
-            LeaseWorld world = new LeaseWorld(seed, 2 + seed % 4 / 2);
+            LeaseWorld world = new LeaseWorld(seed, fewestOrigins + seed % 4 / 2);
+            world.claimsSeat = origin -> seed % 5 != 0 || origin % 2 != 0;
             Random random = world.random;
             world.loss = seed % 3 * 0.05;
             for (int step = 0; step < 60; step++) {
@@ -112,6 +116,24 @@ class LeasedCapTest {
         world.run(20);
 
         assertThat(world.origins.values()).map(Host::bytesPerS).containsOnly(LeaseWorld.CAP / 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1500000, 750000", "2, 1000000, 400000", "4, 1200000, 600000", "4, 1600000, 800000"})
+    void theHalfThatStoodBackGetAllThatTheLostHalfCannotSend(int origins, long nextCap, long left) {
+        LeaseWorld world = running(origins);
+        List<Host> all = List.copyOf(world.origins.values());
+        List<Host> behind = all.subList(origins / 2, origins);
+        behind.forEach(origin -> origin.lends = false);
+        world.run(20);
+
+        world.cutOff(all.subList(0, origins / 2));
+        behind.forEach(origin -> origin.lends = true);
+        world.run(5);
+        world.setCap(nextCap);
+        world.run(20);
+
+        assertThat(behind.stream().mapToLong(Host::bytesPerS).sum()).isEqualTo(left);
     }
 
     @Test

@@ -25,11 +25,11 @@ public record CapTable<S>(
      * One origin's share.
      *
      * @param cutInVersion 0, or the version that the origin must be shown to keep to before more of the cap is free
-     * @param leasesSurplus whether it has undertaken to pass the even share of these very terms only under a lease
+     * @param surplus the loosest terms on which it may hold one, or none unless waiting that out would free some of the cap
      */
-    public record Holding(long grantedBytesPerS, long cutInVersion, Tenure tenure, boolean leasesSurplus) {
+    public record Holding(long grantedBytesPerS, long cutInVersion, Tenure tenure, LeaseTerms surplus) {
         public Holding(long grantedBytesPerS, long cutInVersion, Tenure tenure) {
-            this(grantedBytesPerS, cutInVersion, tenure, false);
+            this(grantedBytesPerS, cutInVersion, tenure, LeaseTerms.NONE);
         }
     }
 

@@ -27,6 +27,17 @@ public record LeaseTerms(long origins, int quorum, long evenBytesPerS) {
                 Math.min(evenBytesPerS, others.evenBytesPerS));
     }
 
+    /** The terms for a surplus, which is more than the even share. They differ if half is enough for that. */
+    public LeaseTerms forSurplus() {
+        return new LeaseTerms(origins, Long.bitCount(origins) / 2 + 1, evenBytesPerS);
+    }
+
+    /** The same as {@link #or} for those, under which an origin keeps its even share. */
+    public LeaseTerms orForSurplus(LeaseTerms others) {
+        LeaseTerms either = or(others);
+        return new LeaseTerms(either.origins, either.quorum, Math.max(evenBytesPerS, others.evenBytesPerS));
+    }
+
     /** Whether too few are left to make a lease, once these refuse. */
     public boolean failWithout(long refusing) {
         return Long.bitCount(origins & ~refusing) < quorum;

@@ -15,7 +15,8 @@ import java.util.Map;
  * the origins, or failing that most witnesses. The {@link ShareWarden} moves a share only after a lease's length in which
  * none of the three could have granted it.
  *
- * <p>One of two origins needs no lease on its even share, but only on the <em>surplus</em> that it has while the other stands back.
+ * <p>Half of the origins can grant only an even share. A <em>surplus</em> takes more than half, so that it can be waited out when the
+ * half that has it is lost. One of two thus needs a lease on its surplus alone.
  *
  * <p>Control can stop while a share is on its way, which would leave it unused. So all origins together may make a
  * <em>pact</em>: each promises to keep to an even share for a while, and the one that asked may then use as much.
@@ -99,6 +100,22 @@ public final class ShareLease<S> {
         /** Whether it asks for the promises of a pact. */
         public boolean binding() {
             return binding;
+        }
+
+        private long granted() {
+            LeaseTerms surplus = table.terms().forSurplus();
+            return kind == Grantors.ORIGINS
+                    ? Math.max(Math.min(grantedBy(quorum), surplus.evenBytesPerS()), grantedBy(surplus.quorum() - 1))
+                    : grantedBy(quorum);
+        }
+
+        private long grantedBy(int count) {
+            return answers.values().stream()
+                    .map(Leave::bytesPerS)
+                    .sorted(Comparator.reverseOrder())
+                    .skip(count - 1L)
+                    .findFirst()
+                    .orElse(0L);
         }
     }
 
@@ -212,11 +229,7 @@ public final class ShareLease<S> {
         renewal.answers.put(grantor, leave);
         long untilUs = renewal.askedUs + LEASE_US;
         if (renewal.answers.size() >= renewal.quorum) {
-            long bytesPerS = renewal.answers.values().stream()
-                    .map(Leave::bytesPerS)
-                    .sorted(Comparator.reverseOrder())
-                    .toList()
-                    .get(renewal.quorum - 1);
+            long bytesPerS = renewal.granted();
             leases.removeIf(lease -> lease.bytesPerS <= bytesPerS && lease.untilUs <= untilUs);
             leases.add(new Span(bytesPerS, untilUs, renewal.termsVersion()));
             boolean byControl = renewal.kind == Grantors.CONTROL;

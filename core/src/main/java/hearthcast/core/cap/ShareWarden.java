@@ -37,17 +37,23 @@ public final class ShareWarden<S> {
      * What to commit, and whom to ask.
      *
      * @param expired for each such origin, the version that it now keeps to perforce
+     * @param lapsed the same for each that may still send its even share
      */
     public record Findings<S>(
-            List<Integer> absent, List<Integer> back, Map<Integer, Long> expired, List<Inquiry<S>> inquiries) {
+            List<Integer> absent,
+            List<Integer> back,
+            Map<Integer, Long> expired,
+            Map<Integer, Long> lapsed,
+            List<Inquiry<S>> inquiries) {
         public boolean changeShares() {
-            return !absent.isEmpty() || !back.isEmpty() || !expired.isEmpty();
+            return !absent.isEmpty() || !back.isEmpty() || !expired.isEmpty() || !lapsed.isEmpty();
         }
     }
 
     private static final class Cut<S> {
         final Set<S> knowing = new HashSet<>();
         final Map<Integer, Long> fencedUs = new HashMap<>();
+        final Map<Integer, Long> surplusFencedUs = new HashMap<>();
 
         boolean isKnownToMost(List<S> servers) {
             return servers.stream().filter(knowing::contains).count() >= CapTable.most(servers);
@@ -91,7 +97,8 @@ public final class ShareWarden<S> {
         long steady = bits(
                 table,
                 origin -> isPresent(origin, nowUs) && nowUs - presentSinceUs.getOrDefault(origin, nowUs) > PRESENT_US);
-        Findings<S> findings = new Findings<>(new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
+        Findings<S> findings = new Findings<>(
+                new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
         Set<Long> awaited = new HashSet<>();
         for (int origin = 0; origin < table.holdings().size(); origin++) {
             Tenure tenure = table.tenure(origin);
@@ -107,8 +114,19 @@ public final class ShareWarden<S> {
             long version = table.holdings().get(origin).cutInVersion();
             if (version > 0) {
                 awaited.add(version);
-                if (hasExpired(table, origin, cuts.computeIfAbsent(version, _ -> new Cut<>()), stopped, nowUs)) {
+                Cut<S> cut = cuts.computeIfAbsent(version, _ -> new Cut<>());
+                long refusing = stopped
+                        | bits(
+                                table,
+                                other -> cut.knowing.contains(table.origins().get(other)));
+                boolean isKnown = cut.isKnownToMost(table.witnesses()) && cut.isKnownToMost(table.controls());
+                if (isKnown && tenure.endsWithout(refusing) && isOutlasted(cut.fencedUs, origin, nowUs)) {
                     findings.expired.put(origin, version);
+                }
+                if (isKnown
+                        && table.holdings().get(origin).surplus().failWithout(refusing)
+                        && isOutlasted(cut.surplusFencedUs, origin, nowUs)) {
+                    findings.lapsed.put(origin, version);
                 }
             }
         }
@@ -125,16 +143,8 @@ public final class ShareWarden<S> {
         return nowUs - heardUs.getOrDefault(origin, Times.LONG_AGO) < PRESENT_US;
     }
 
-    private boolean hasExpired(CapTable<S> table, int origin, Cut<S> cut, long stopped, long nowUs) {
-        long knowing = bits(table, other -> cut.knowing.contains(table.origins().get(other)));
-        CapTable.Holding holding = table.holdings().get(origin);
-        boolean losesSurplus = holding.leasesSurplus()
-                && holding.grantedBytesPerS() >= table.terms().evenBytesPerS()
-                && (knowing | 1L << origin) == table.terms().origins();
-        return cut.isKnownToMost(table.witnesses())
-                && cut.isKnownToMost(table.controls())
-                && (losesSurplus || holding.tenure().endsWithout(knowing | stopped))
-                && nowUs - cut.fencedUs.computeIfAbsent(origin, _ -> nowUs) >= ShareLease.OUTLASTED_US;
+    private static boolean isOutlasted(Map<Integer, Long> fencedUs, int origin, long nowUs) {
+        return nowUs - fencedUs.computeIfAbsent(origin, _ -> nowUs) >= ShareLease.OUTLASTED_US;
     }
 
     private long bits(CapTable<S> table, IntPredicate chosen) {

@@ -218,11 +218,19 @@ sealed interface Command {
     record NeedDirectoryShare(String scheduler, long bytesPerS) implements OfSettings {}
 
     /** What the leader's {@link hearthcast.core.cap.ShareWarden} has found. */
-    record ReviewShares(List<Integer> absent, List<Integer> back, Map<Integer, Long> expired) implements OfSettings {
+    record ReviewShares(
+            List<Integer> absent,
+            List<Integer> back,
+            Map<Integer, Long> expired,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Map<Integer, Long> lapsed)
+            implements OfSettings {
         public ReviewShares {
             absent = List.copyOf(absent);
             back = List.copyOf(back);
             expired = Map.copyOf(expired);
+            lapsed = Map.copyOf(lapsed);
         }
     }
 

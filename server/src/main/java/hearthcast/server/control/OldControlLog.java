@@ -109,6 +109,7 @@ public final class OldControlLog implements StateMachine {
                             cap.tenures(),
                             cap.seats(),
                             cap.needs(),
+                            cap.surpluses(),
                             0));
         }
     }

@@ -80,7 +80,9 @@ final class SettingsRules {
             case Command.HandShareOver(String address, String seat) ->
                 old.with(old.cap().handOver(originAt(old, address), seat, version));
             case Command.ReviewShares found ->
-                old.with(old.cap().review(found.absent(), found.back(), found.expired(), version));
+                old.with(old.cap()
+                        .review(found.absent(), found.back(), found.expired(), version)
+                        .withoutSurpluses(found.lapsed()));
             case Command.ConfirmDirectoryShare(String scheduler, long stored) ->
                 old.with(old.cap().confirm(scheduler, stored));
             case Command.NeedDirectoryShare(String scheduler, long bytesPerS) ->

@@ -150,7 +150,8 @@ final class ShareDesk implements AutoCloseable {
         found.inquiries().forEach(inquiry -> threads.execute(() -> inquire(inquiry)));
         if (found.changeShares()) {
             log.commit(
-                    ControlEntry.REPEATABLE, new Command.ReviewShares(found.absent(), found.back(), found.expired()));
+                    ControlEntry.REPEATABLE,
+                    new Command.ReviewShares(found.absent(), found.back(), found.expired(), found.lapsed()));
             found.absent()
                     .forEach(origin ->
                             LOG.warn("origin-{} is silent or standing back, and loses its share of the cap", origin));

@@ -49,6 +49,7 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             new Figure("origin_frozen_channels", Kind.MIN),
             rate("origin_rescues_refused"),
             sum("origin_cap_bytes_per_second"),
+            sum("origin_placement_bytes_per_second"),
             rate("directory_egress_bytes"),
             new Figure("directory_egress_bytes", Kind.TOTAL).as("total_"),
             rate("ledger_receipts_credited"),

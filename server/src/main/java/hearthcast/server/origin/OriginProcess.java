@@ -100,6 +100,7 @@ public final class OriginProcess implements AutoCloseable {
 
     private volatile @Nullable OriginRoutes routes;
     private volatile boolean lending;
+    private volatile long placementBytesPerS;
     private volatile long ableBytesPerS = Long.MAX_VALUE;
     private volatile Set<Title> liveTitles = Set.of();
 
@@ -295,7 +296,12 @@ public final class OriginProcess implements AutoCloseable {
     /** Waits for the new cap to take effect, since control may raise another origin's share once this returns. */
     private void followCap() {
         // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
-        origin.with(core -> pacer.setCap(core.lessPlacement(share(), shrink)));
+        origin.with(core -> {
+            long share = share();
+            long left = core.lessPlacement(share, shrink);
+            placementBytesPerS = share - left;
+            pacer.setCap(left);
+        });
     }
 
     /**
@@ -362,6 +368,8 @@ public final class OriginProcess implements AutoCloseable {
                 "origin_granted_bytes_per_second",
                 "The share that its directory gives it.",
                 () -> (double) directory.originCapBytesPerS() / shrink);
+        metrics.gauge("origin_placement_bytes_per_second", "What it leaves of its share for placement.", () ->
+                (double) placementBytesPerS);
         metrics.counter("origin_egress_bytes", "Bytes sent, with headers, manifests and datagrams.", pacer::paidBytes);
         metrics.gauge(
                 "origin_able_bytes_per_second",

@@ -38,7 +38,8 @@ export const played = (f, source) => f[`${total(f, "viewer_bytes") > 0 ? "viewer
 /** Of what had to come from outside the home. */
 export const shareFrom = (f, source) => played(f, source) / (played(f, "peer") + played(f, "central") + played(f, "fallback"));
 
-export const capUsed = (all) => (all.origin_cap_bytes_per_second === 0 ? 1 : all.origin_egress_bytes / all.origin_cap_bytes_per_second);
+export const capUsed = (all) =>
+  all.origin_cap_bytes_per_second === 0 ? 1 : (all.origin_egress_bytes + (all.origin_placement_bytes_per_second ?? 0)) / all.origin_cap_bytes_per_second;
 export const capWords = (all) => `${number(mbps(all.cap_bytes_per_second))} Mbps`;
 
 /** Whether the cap has just been raised and is not full again. Figures then still show a shortage that it no longer causes. */
