@@ -98,6 +98,7 @@ groups:
       - alert: HearthcastCapNearlyUsed
         expr: |
           sum(rate(hearthcast_origin_egress_bytes_total[5m]))
+            + (sum(avg_over_time(hearthcast_origin_placement_bytes_per_second[5m])) or vector(0))
             > 0.9 * sum(hearthcast_origin_cap_bytes_per_second)
         for: 15m
         labels: {severity: ticket}
