@@ -37,4 +37,5 @@ an origin forgets trims when it restarts, so it would have stayed unhealthy for 
 
 **Test.** `RecordingsTest.wheneverAllAreHealthyAnyOneDiskMayGo` takes real origins through seeded takeovers, ends, stops, cuts, additions, retirements and disk swaps, and counts the copies on their disks after each step.
 On the code before the inventory, the parent of 35be1a28, seeds 2 and 3 of CI's three fail, after steps 18 and 23.
-SEEDRUN
+
+A run of seeds 4 to 1,003 was cut short for lack of time, on a machine with a load of 300 or more. Of them 739 ran at 1489b13f, and another 56 once the catalogue told of ends. None failed; 205 were not run.

@@ -19,4 +19,4 @@
 | K98, K131 | fixed | `SmallSharesTest`; [the entry](../bugs/home_keeps_to_one_origin.md) |
 | K132 | fixed | `apply` refuses; see K2 |
 | K134 | impossible | One of one or two origins must serve alone, so only the operator can say that it is off. No lease binds a program that takes none, or a host whose clocks all stand still. With three or more, a lease's end replaces `--stopped` for a new host under the same name: `SeatTest`. |
-| K149 | K149RUN |
+| K149 | not a bug, for the two tests of origins | Both failed to set their own scene: [an index had reached one origin only](../bugs/hung_disk_stops_takeover.md), and [the one viewer never met the damage](../bugs/empty_origin_hides_live_recording.md). Those causes are from reading. Both passed at least twice more on a busy machine. |
