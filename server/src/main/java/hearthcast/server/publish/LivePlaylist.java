@@ -56,6 +56,9 @@ final class LivePlaylist {
     /** For so many segments, a fetched playlist that has gone back over the same bytes is taken for a mirror that lags. */
     private static final int MOST_LAG = 4;
 
+    /** Of so many looks in a segment's time, one is nearly sure to meet a mirror that lists it. */
+    private static final int MIRROR_LOOKS = 10;
+
     private static final long SEEK_EVERY_MS = 100;
     /** Within the time for which a gateway holds a request. */
     private static final long SHOW_PAST_MS = 4000;
@@ -215,7 +218,9 @@ final class LivePlaylist {
     boolean refresh(Map<String, String> imports, boolean takes, long nowMs) {
         isTaking |= takes;
         file.moveTo(entrance);
-        if (isHurried || (seeksOldRun(nowMs) && nowMs - file.askedMs() >= SEEK_EVERY_MS)) {
+        long mirrorsEveryMs = Math.max(SEEK_EVERY_MS, seeksOldRun(nowMs) ? 0 : segmentMs / MIRROR_LOOKS);
+        boolean looksOften = title.hasMirrors && (seeksOldRun(nowMs) || (!ended && file.problem() == null));
+        if (isHurried || (looksOften && nowMs - file.askedMs() >= mirrorsEveryMs)) {
             isHurried = false;
             file.hurry();
         }
