@@ -11,7 +11,6 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone viewer that follows its advice on a channel that no box relays. */
 class LiveAdviceTest {
@@ -19,7 +18,6 @@ class LiveAdviceTest {
     private static final int LOWEST = 1;
 
     @Test
-    @ExpectedToFail(value = "live advice never counts on the origin", withExceptions = AssertionError.class)
     void itClimbsWhileTheCapIsFree() {
         assertThat(trackAfterAMinute(50_000_000)).isEqualTo(TOP);
     }
