@@ -44,6 +44,23 @@ class RecoveryTest {
     }
 
     @Test
+    void theOnlyHolderIsUsedSoonAfterARestartDuringWhichItWasGranted() {
+        stage.lend(1, 1);
+        stage.stop(Stage.address(1));
+        Ending.request(viewer);
+        stage.runMs(4_000);
+        stage.box(1, 1);
+        for (int tries = 0; tries < 5; tries++) {
+            Ending.request(viewer);
+            stage.runMs(4_000);
+        }
+        Ending ending = Ending.request(viewer);
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    @Test
     void soDoesOneWhoseOnlyPoolWasThinAndHasFilled() {
         stage.lend(2, 1);
         play(2, 4_000);

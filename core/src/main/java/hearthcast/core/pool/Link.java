@@ -29,6 +29,8 @@ final class Link {
     /** So many greetings go unanswered before the box is given up. */
     private static final int TRIES = 3;
 
+    private static final long RESTART_US = 10_000_000;
+
     /** A box of another region is expected to give this share of its speed. */
     private static final double FAR_SHARE = 0.5;
 
@@ -116,6 +118,11 @@ final class Link {
     /** Whether a new grant on the same box might do better, as after this home's router has given it another port. */
     boolean isLost() {
         return everConnected && !connected && greetUs == Times.NEVER;
+    }
+
+    /** Whether it never answered, long enough ago that it may have restarted since, on another port or in a new term. */
+    boolean mayHaveMoved() {
+        return !everConnected && greetUs == Times.NEVER && ageUs() > RESTART_US;
     }
 
     /** Whether its grant will last until then, and has some leases to spare. */

@@ -422,6 +422,7 @@ public final class Pool {
         for (Link link : links.reversed()) {
             if (known.size() < Sizes.MAX_AVOIDED - 1
                     && !link.isLost()
+                    && !(link.mayHaveMoved() && connected() == 0)
                     && link.lasts(Math.min(nowUs + renewUs, untilUs))) {
                 known.add(link.grant.box());
             }
