@@ -36,6 +36,20 @@ class SlotsTest {
     }
 
     @Test
+    void aLeaseEndsAheadOfItsBoxsBacklog() {
+        Stage stage = new Stage(SHARD_A);
+        stage.shard(SHARD_A);
+        stage.lend(1, 1);
+        Puppet holder = new Puppet(stage, 50);
+        Granted granted = holder.meet(SEGMENT);
+        stage.backlogged.add(Stage.address(1));
+        Bid bid = holder.bid(granted, SEGMENT);
+        stage.runMs(Tuning.DEFAULT.maxLeaseUs() / 1_000);
+
+        assertThat(bid.cutOff).isTrue();
+    }
+
+    @Test
     void leavingDoesNotFreeASlotWhoseUploadGoesOn() {
         Stage stage = new Stage(SHARD_A);
         stage.shard(SHARD_A);

@@ -126,6 +126,9 @@ final class Stage implements Directory {
     /** How late the timers of the node at each address are. */
     final Map<Long, Long> lateUs = new HashMap<>();
 
+    /** The addresses of nodes so far behind that only their urgent timers go off. */
+    final Set<Long> backlogged = new HashSet<>();
+
     /** How far the calendar of the node at each address is ahead. */
     final Map<Long, Long> aheadMs = new HashMap<>();
 
@@ -562,6 +565,13 @@ final class Stage implements Directory {
 
         @Override
         public void wakeAt(long atUs) {
+            if (!backlogged.contains(address)) {
+                wakeUrgentlyAt(atUs);
+            }
+        }
+
+        @Override
+        public void wakeUrgentlyAt(long atUs) {
             if (atUs < wakeUs) {
                 wakeUs = atUs;
                 events.add(new Event(atUs - leadUs + lateUs.getOrDefault(address, 0L), order++, () -> wake(atUs)));

@@ -95,7 +95,7 @@ final class Uploads implements Source {
         guest.isServed = true;
         subscribers.onLeased(guest, ticket.segment(), Chunks.mask(first, end));
         link.counters().increment(HomeCounter.UPLOADS);
-        link.env().wakeAt(lease.expiresUs);
+        link.env().wakeUrgentlyAt(lease.expiresUs);
         return lease;
     }
 
@@ -105,7 +105,7 @@ final class Uploads implements Source {
             if (link.nowUs() >= lease.expiresUs) {
                 cutOff(lease);
             } else {
-                link.env().wakeAt(lease.expiresUs);
+                link.env().wakeUrgentlyAt(lease.expiresUs);
             }
         }
         // Fewer slots take effect as soon as they can.
