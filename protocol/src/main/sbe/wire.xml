@@ -92,7 +92,7 @@
       <choice name="modest" description="Boxes have been plentiful, and the asker has time to ask again, so a few good ones will do.">7</choice>
     </set>
     <set name="AnswerFlags" encodingType="uint8">
-      <choice name="more" description="The shard has further boxes to name.">0</choice>
+      <choice name="more" description="The shard has further boxes to name. To an ask for no chunks: an origin that it does not hear may know a later edge.">0</choice>
       <choice name="crowd" description="This channel has outgrown its anchor shard: ask your own.">1</choice>
       <choice name="overLimit">2</choice>
       <choice name="young" description="The shard has just started, and its boxes have yet to notice.">3</choice>
@@ -150,7 +150,7 @@
     <group name="copies" id="9">
       <field name="segment" id="10" type="int64" description="The reel's key, on the highest track that is carried."/>
       <field name="stripe" id="11" type="int32"/>
-      <field name="root" id="12" type="uint8" description="1 for a root, or 254 if no origin answers it. Any other relay gives its level plus one, or 0 before 0.5.0."/>
+      <field name="root" id="12" type="uint8" description="1 for a root, 254 if no origin answers it, or 253 if they do so too slowly. Any other relay gives its level plus one, or 0 before 0.5.0."/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="44" description="The shard's view of a term.">

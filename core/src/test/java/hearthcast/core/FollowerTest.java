@@ -11,6 +11,7 @@ import hearthcast.core.origin.Origin;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.HaveEncoder;
@@ -62,6 +63,31 @@ class FollowerTest {
         for (int period = 0; period < 10; period++) {
             assertThat(publishAndReload().played).isEqualTo(published);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theIndexMovesOnWhileNoSchedulerHearsTheOrigin(boolean wasFollowing) {
+        stage.runMs(3_000);
+        if (wasFollowing) {
+            publishAndReload();
+        }
+        stage.lost = datagram -> datagram.from() == Stage.ORIGIN && datagram.to() == Stage.SHARD_A;
+        publishAndReload();
+
+        for (int period = 0; period < 100; period++) {
+            assertThat(publishAndReload().played).isEqualTo(published);
+        }
+    }
+
+    @Test
+    void aChannelThatStandsStillSendsNoAskToAnOriginThatSchedulersHear() {
+        settle();
+        for (int period = 0; period < 20; period++) {
+            assertThat(reload(PERIOD_MS).ends).containsExactly("NOT_PUBLISHED");
+        }
+
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).noneMatch(ask -> ask.to() == Stage.ORIGIN);
     }
 
     @Test

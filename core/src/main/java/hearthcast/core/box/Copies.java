@@ -120,11 +120,12 @@ final class Copies {
     }
 
     void onLost(long segment) {
-        Reel reel = runOf(segment);
-        Copy copy = reel == null ? null : find(reel);
-        if (reel != null && copy != null && has(segment)) {
-            copy.onLost(reel.rung(segment), SegmentKey.sequence(segment));
-            listener.onHeld(reel);
+        for (Copy copy : copies) {
+            int rung = copy.reel.rung(segment);
+            if (copy.has(rung, SegmentKey.sequence(segment))) {
+                copy.onLost(rung, SegmentKey.sequence(segment));
+                listener.onHeld(copy.reel);
+            }
         }
     }
 

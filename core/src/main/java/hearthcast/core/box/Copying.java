@@ -19,6 +19,9 @@ final class Copying extends Download {
 
     int passedBytes;
 
+    /** For how long an origin has been sending it to a root. */
+    long sentForUs;
+
     private final Copier copier;
     private Rank rank = Rank.BACKGROUND;
     private long originFromUs = Times.NEVER;

@@ -41,13 +41,8 @@ final class Relay extends Copy {
     /** Long enough for a grant to end, so that a relay that is any use has been named to a viewer since. */
     private static final int UNWATCHED_TIMES = 4;
 
-    /**
-     * A root that no origin answers is behind after so many segments. It has stalled if that lasts so many more periods, which
-     * it does not when an origin returns and announces several at once.
-     */
-    private static final int STALLED_SEGMENTS = 2;
-
     private final Cache cache;
+    private final Intake intake;
     private final long[] wantedUs;
     private final double patience;
 
@@ -59,11 +54,6 @@ final class Relay extends Copy {
 
     private int next = -1;
 
-    /** Where the edge was when it last stored anything, or began. */
-    private int fedAtEdge = -1;
-
-    private long behindSinceUs = Times.NEVER;
-    private boolean isStalled;
     /** After so many segments without a viewer, it makes way for those who watch something else. */
     private static final int DESERTED_PERIODS = 2;
 
@@ -78,6 +68,7 @@ final class Relay extends Copy {
     Relay(Copier copier, Cache cache, Reel reel, int stripe) {
         super(copier, reel, stripe);
         this.cache = cache;
+        intake = new Intake(reel.periodUs());
         wantedUs = new long[held.length];
 
         patience = copier.home.random().nextDouble(0.5, 1.5);
@@ -189,11 +180,7 @@ final class Relay extends Copy {
         }
         if (root) {
             pool.setRoot();
-            fedAtEdge = fedAtEdge < 0 ? edge.sequence() : fedAtEdge;
-            boolean isBehind = edge.sequence() - fedAtEdge >= STALLED_SEGMENTS
-                    && coming.stream().anyMatch(Copying::isUnheardAtOrigin);
-            behindSinceUs = isBehind ? Math.min(behindSinceUs, nowUs) : Times.NEVER;
-            isStalled = isBehind && nowUs - behindSinceUs >= STALLED_SEGMENTS * reel.periodUs();
+            intake.look(coming, download -> catchesUp(download, edge), edge.sequence(), nowUs);
         } else {
             // Only a shard is believed if the edge has run far ahead of the clock.
             pool.setStarved(nowUs - oldestUs > STARVED_US + reel.periodUs() || pool.newestOffered(0) >= next);
@@ -242,7 +229,12 @@ final class Relay extends Copy {
 
     @Override
     int place() {
-        return isStalled ? Reel.STALLED_ROOT : root ? 1 : level + 1;
+        return root ? intake.place() : level + 1;
+    }
+
+    @Override
+    void onLost(int rung, int sequence) {
+        forget(rung, 1 << (sequence - first));
     }
 
     @Override
@@ -269,8 +261,11 @@ final class Relay extends Copy {
     }
 
     private boolean isOld(Copying download, Edge edge) {
-        return edge.publishedUs(download.sequence + 1) < download.begunUs
-                || download.sequence < edge.sequence() - pursued();
+        return catchesUp(download, edge) || download.sequence < edge.sequence() - pursued();
+    }
+
+    private static boolean catchesUp(Copying download, Edge edge) {
+        return edge.publishedUs(download.sequence + 1) < download.begunUs;
     }
 
     /** Since when it could have come. */
@@ -304,7 +299,7 @@ final class Relay extends Copy {
         heldBytes[download.sequence % heldBytes.length] += part.content().length - download.passedBytes;
         download.passedBytes = part.content().length;
         onPublished(download.sequence, copier.home.nowUs());
-        fedAtEdge = pool().edge.sequence();
+        intake.onStored(pool().edge.sequence());
     }
 
     /** Listed sizes only plan. A busy scene, or a channel that opened on a still picture, has far larger segments. */

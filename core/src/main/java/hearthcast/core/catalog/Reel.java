@@ -23,6 +23,9 @@ public final class Reel {
     /** In a beat, this place in a tree is that of a root which no origin answers. */
     public static final int STALLED_ROOT = 254;
 
+    /** And this is that of a root which origins answer too slowly. */
+    public static final int SLOW_ROOT = 253;
+
     /** A rung that the top one outweighs so many times is not worth four transfers. */
     private static final int SMALL_RUNG = 8;
 
@@ -95,7 +98,18 @@ public final class Reel {
         return title.isSameEdition(other.title)
                 && isLive() == other.isLive()
                 && isPast() == other.isPast()
-                && Arrays.equals(tracks, other.tracks);
+                && Arrays.equals(tracks, other.tracks)
+                && (!isLive() || isStripedLike(other));
+    }
+
+    /** A relay and its guests must agree on which rungs it carries whole, and that goes by the sizes that are listed. */
+    private boolean isStripedLike(Reel other) {
+        for (int rung = 0; rung < top(); rung++) {
+            if (chunks(rung, 0) != other.chunks(rung, 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether one pool serves both. The sizes that are listed for their tracks may differ. */

@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.HeraldEncoder;
 import hearthcast.protocol.message.PublishedEncoder;
 import hearthcast.protocol.wire.ServerLink;
@@ -81,6 +82,13 @@ final class Announcer {
     boolean isBeyondEdge(long segment) {
         Edge edge = edges.get(SegmentKey.rendition(segment));
         return edge != null && segment > edge.segment;
+    }
+
+    /** Writes what it knows of this segment's rendition. */
+    void describe(long segment, AnswerEncoder answer, long nowUs) {
+        Edge edge = edges.get(SegmentKey.rendition(segment));
+        answer.liveEdge(edge == null ? -1 : SegmentKey.sequence(edge.segment))
+                .edgeAgeUs(edge == null ? 0 : Math.clamp(nowUs - edge.publishedUs, 0, Integer.MAX_VALUE));
     }
 
     void forget(IntPredicate titles) {

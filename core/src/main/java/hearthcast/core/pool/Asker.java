@@ -103,7 +103,9 @@ public final class Asker {
         AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
         due.forEach(review -> write(review, group.next().review()));
         link.sendPadded(shard, ask, Sizes.answerBytes(grants) + Sizes.LAYOUT_BYTES);
-        link.counters().increment(isAbroad(shard) ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
+        boolean isFar =
+                isAbroad(shard) && !link.directory().topology().origins().contains(shard);
+        link.counters().increment(isFar ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
     }
 
     /**

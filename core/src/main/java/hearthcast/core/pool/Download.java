@@ -358,7 +358,7 @@ public abstract class Download {
     }
 
     /** Whether a source is sending now. */
-    protected final boolean isLeased() {
+    public final boolean isLeased() {
         return ranges.stream().anyMatch(Range::isLeased);
     }
 

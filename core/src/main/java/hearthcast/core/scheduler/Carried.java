@@ -30,6 +30,9 @@ final class Carried {
     /** Whether it is a root that no origin answers, by its own word. */
     boolean isStalled;
 
+    /** Or one that they answer too slowly. */
+    boolean isSlow;
+
     long orderedUs;
 
     /** Those that it was given as its parent and its spare, and how many it was given to as either. */

@@ -83,6 +83,11 @@ final class Central {
         return bytesPerS;
     }
 
+    /** The most that one home can get, since it takes a segment from one origin. */
+    long fastestBytesPerS() {
+        return origins.stream().mapToLong(origin -> origin.bytesPerS).max().orElse(0);
+    }
+
     /** What a pass says: the bytes a second that its origin can spare or, below zero, for how many seconds all have been silent. */
     double spare(Origin of, long nowUs) {
         long heardUs = unansweredSinceUs == Times.NEVER ? of.stampUs : unansweredSinceUs;
@@ -90,6 +95,10 @@ final class Central {
             heardUs = Math.max(heardUs, origin.stampUs);
         }
         return nowUs - heardUs > VALID_US ? (double) (heardUs - nowUs) / 1e6 : (double) of.spareBytesPerS;
+    }
+
+    boolean hearsAll(long nowUs) {
+        return origins.stream().allMatch(origin -> nowUs - origin.stampUs <= VALID_US);
     }
 
     /** A bit for each shard of this region that the origins have not heard from. */

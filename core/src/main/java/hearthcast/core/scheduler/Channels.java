@@ -93,7 +93,7 @@ final class Channels {
         }
         boolean mayOrder = edge != null && (ask.thin || (isLocal && ask.first));
         boolean more = true;
-        List<Integer> stripes = enlister.stripes(reel);
+        List<Integer> stripes = enlister.stripes(crowd);
         for (int stripe : stripes) {
             if (mayOrder) {
                 enlister.grow(crowd, ask, stripe, rung, now);
@@ -144,7 +144,7 @@ final class Channels {
         }
         if (begins && isFirstRung) {
             crowd.behind = Math.max(crowd.behind, edge.sequence);
-            enlister.stripes(reel).forEach(stripe -> enlister.grow(crowd, null, stripe, reel.top(), nowUs));
+            enlister.stripes(crowd).forEach(stripe -> enlister.grow(crowd, null, stripe, reel.top(), nowUs));
         }
     }
 
@@ -176,7 +176,8 @@ final class Channels {
 
     private void tend(Crowd crowd, long nowUs) {
         recount(crowd, nowUs);
-        for (int stripe : crowd.reel.isIn(directory.catalog()) ? enlister.stripes(crowd.reel) : List.<Integer>of()) {
+        enlister.dismissLeftOver(crowd, nowUs);
+        for (int stripe : crowd.reel.isIn(directory.catalog()) ? enlister.stripes(crowd) : List.<Integer>of()) {
             enlister.mend(crowd, stripe, nowUs);
             enlister.shrink(crowd, stripe, nowUs);
             if (crowd.standing > 0) {

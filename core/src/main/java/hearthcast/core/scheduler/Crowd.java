@@ -44,6 +44,7 @@ final class Crowd {
         Tree tree;
 
         long grewUs = Times.LONG_AGO;
+        long replacedRootUs = Times.LONG_AGO;
         int recounts;
         int count;
         int upper;
@@ -66,6 +67,11 @@ final class Crowd {
     double standing;
 
     boolean isSpread;
+
+    /** Whether a channel was striped when it was last tended, and since when that has been settled. */
+    boolean wasStriped;
+
+    long restripedUs;
 
     /** A channel's latest segment on any rung, or -1, and how many of the roots have yet to be told of it. */
     long news = -1;
@@ -93,6 +99,7 @@ final class Crowd {
         partUs = (reel.isLive() ? Sizes.GRANT_LIFE_US : Math.max(20_000_000, Shelf.RUN * reel.periodUs())) / PARTS;
         part = nowUs / partUs;
         joinedUs = nowUs;
+        restripedUs = nowUs;
     }
 
     /** What a relay of this stripe takes in. */
@@ -127,6 +134,11 @@ final class Crowd {
             trees.add(carriers.tree);
         }
         return carriers.tree;
+    }
+
+    /** Whether every stripe has a relay that serves. */
+    boolean hasAllStripes() {
+        return Arrays.stream(byStripe, 0, Reel.STRIPES).allMatch(each -> each != null && each.count > 0);
     }
 
     boolean isThrong(long nowUs) {

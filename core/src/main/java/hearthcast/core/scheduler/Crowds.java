@@ -186,8 +186,11 @@ final class Crowds {
                                                     / Chunks.COUNT
                                                     % Reel.STRIPES)))) {
                 boolean isStalled = reel.isLive() && listed.root() == Reel.STALLED_ROOT;
-                int level = isStalled ? 0 : Math.min(listed.root(), Tree.LEVELS) - 1;
-                carry(box, of(reel, nowUs), stripe, reel.rung(listed.segment()), level, nowUs).isStalled = isStalled;
+                boolean isSlow = reel.isLive() && listed.root() == Reel.SLOW_ROOT;
+                int level = isStalled || isSlow ? 0 : Math.min(listed.root(), Tree.LEVELS) - 1;
+                Carried copy = carry(box, of(reel, nowUs), stripe, reel.rung(listed.segment()), level, nowUs);
+                copy.isStalled = isStalled;
+                copy.isSlow = isSlow;
                 box.stalledUs = isStalled ? nowUs : box.stalledUs;
             }
         }

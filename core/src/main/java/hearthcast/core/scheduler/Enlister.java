@@ -63,10 +63,28 @@ final class Enlister {
         this.orders = orders;
     }
 
-    List<Integer> stripes(Reel reel) {
+    /** Stripes outlast the count of boxes that they began with, since their relays may be all the boxes there are. */
+    List<Integer> stripes(Crowd crowd) {
+        Reel reel = crowd.reel;
         // By the bit rate, which is known from a channel's start, and which a drill does not shrink.
         long bytes = reel.track(reel.top()).kbps() * reel.periodUs() / 8_000;
-        return census.boxes() < LEAST_STRIPED_BOXES || bytes < LEAST_STRIPED_BYTES ? WHOLE : STRIPED;
+        boolean isWorthIt = census.boxes() >= LEAST_STRIPED_BOXES && bytes >= LEAST_STRIPED_BYTES;
+        return isWorthIt || crowd.hasAllStripes() ? STRIPED : WHOLE;
+    }
+
+    /** Some time after a channel has gone from whole to striped or back, its old relays stop, and free their boxes and the cap. */
+    void dismissLeftOver(Crowd crowd, long nowUs) {
+        boolean isStriped = stripes(crowd).equals(STRIPED);
+        if (isStriped != crowd.wasStriped || census.isGrowing()) {
+            crowd.wasStriped = isStriped;
+            crowd.restripedUs = nowUs;
+        } else if (nowUs - crowd.restripedUs > SETTLED_US) {
+            (isStriped ? WHOLE : STRIPED)
+                    .stream()
+                            .flatMap(stripe -> crowd.carriers(stripe).all.stream())
+                            .filter(relay -> relay.serves(roster, nowUs))
+                            .forEach(relay -> orders.dismiss(relay, nowUs));
+        }
     }
 
     void onTick() {
@@ -97,6 +115,7 @@ final class Enlister {
 
     /** Fills up the levels that have lost relays, so long as anyone watches. */
     void mend(Crowd crowd, int stripe, long nowUs) {
+        dismissSlowRoot(crowd, stripe, nowUs);
         dismissWeakRoot(crowd.tree(stripe), nowUs);
         for (int nth = 0; nth < MOST_ORDERS && crowd.viewers(nowUs) > 0; nth++) {
             int level = crowd.tree(stripe).shortLevel(mayAddRoot());
@@ -127,6 +146,22 @@ final class Enlister {
             Carried last = crowd.tree(stripe).removeLast();
             if (last != null) {
                 crowds.retire(last, nowUs);
+            }
+        }
+    }
+
+    /** Under a cap too small for it any other would be as slow. Origins may also be overloaded, so roots go one at a time. */
+    private void dismissSlowRoot(Crowd crowd, int stripe, long nowUs) {
+        Crowd.Carriers carriers = crowd.carriers(stripe);
+        for (Carried root : crowd.tree(stripe).level(0)) {
+            if (root.isSlow
+                    && root.serves(roster, nowUs)
+                    && nowUs - carriers.replacedRootUs > SETTLED_US
+                    && (double) central.fastestBytesPerS() > root.bytesPerS()) {
+                carriers.replacedRootUs = nowUs;
+                root.box.stalledUs = nowUs;
+                rootBytesPerS -= root.bytesPerS();
+                orders.dismiss(root, nowUs);
             }
         }
     }

@@ -116,7 +116,7 @@ final class Placer {
         boolean overLimit = flooding || granted >= MOST_GRANTS;
         boolean crowded =
                 reel != null && reel.isLive() && link == null && ask.count > 0 && channels.isCrowded(ask, reel);
-        boolean more = false;
+        boolean more = ask.chunks == 0 && reel != null && reel.isLive() && !central.hearsAll(ask.nowUs);
         list.begin(ask);
         ask.room = granted < FULL_GRANTS ? ask.room : Math.min(1, ask.room);
         LiveEdges.Edge edge = reel != null && reel.title().live() ? edges.of(ask.segment) : null;

@@ -19,10 +19,11 @@ import java.util.function.Consumer;
  * Asks shards where a live rendition's edge is. It ends with {@code NOT_PUBLISHED} once they have told, or else {@code NO_SCHEDULER}.
  *
  * <p>Only an edge that has lately moved is final. A shard that names an overdue one, or none, may be cut off from the channel
- * together with an origin, so other schedulers are asked, whatever is said of them.
+ * together with an origin, so other schedulers are asked, whatever is said of them. If they know no better, and one of
+ * them does not hear every origin, origins are asked too.
  */
 final class EdgeProbe {
-    /** So many of the region's other schedulers are asked. A whole audience does that while a channel stands still. */
+    /** So many of the region's other schedulers are asked, and so many origins. A whole audience does that while a channel stands still. */
     private static final int SECOND_OPINIONS = 4;
 
     private final HomeLink link;
@@ -39,6 +40,8 @@ final class EdgeProbe {
     private long askUs;
     private long shard;
     private int asks;
+    private boolean isOriginUnheard;
+    private boolean hasAskedOrigins;
     private boolean done;
 
     EdgeProbe(HomeLink link, Asker asker, long segment, int timeUs, Consumer<Refusal> outcome) {
@@ -52,7 +55,10 @@ final class EdgeProbe {
     /** Returns whether it has ended. */
     boolean onWake() {
         long now = link.nowUs();
-        if (now >= deadline.endUs() || (now >= askUs && !opinions.isEmpty())) {
+        if (now >= askUs && !opinions.isEmpty()) {
+            conclude(now);
+        }
+        if (now >= deadline.endUs()) {
             end(opinions.isEmpty() ? Refusal.NO_SCHEDULER : Refusal.NOT_PUBLISHED);
         } else if (!done) {
             if (now >= askUs) {
@@ -98,7 +104,7 @@ final class EdgeProbe {
     /** Which are asked changes from probe to probe, since any few may share the first one's site. */
     private void askOthersThan(long first, long nowUs) {
         Region region = link.ownRegion();
-        int turn = (int) (Scatter.mix(link.me().id() + nowUs) >>> 34);
+        int turn = turn(nowUs);
         Set<Integer> schedulers = new HashSet<>(Set.of(region.shards().indexOf(first) % region.schedulers()));
         for (int step = 0; step < region.schedulers() && awaited.size() < SECOND_OPINIONS; step++) {
             int place = (turn + step) % region.shards().size();
@@ -107,6 +113,29 @@ final class EdgeProbe {
             }
         }
         abroad(turn).ifPresent(awaited::add);
+        askAwaited(nowUs);
+    }
+
+    /** All that were asked have had their say, and none has a current edge. */
+    private void conclude(long nowUs) {
+        List<Long> origins = link.directory().topology().origins();
+        if (done || hasAskedOrigins || !isOriginUnheard || origins.isEmpty()) {
+            end(Refusal.NOT_PUBLISHED);
+            return;
+        }
+        hasAskedOrigins = true;
+        awaited.clear();
+        for (int step = 0; step < Math.min(SECOND_OPINIONS, origins.size()); step++) {
+            awaited.add(origins.get((turn(nowUs) + step) % origins.size()));
+        }
+        askAwaited(nowUs);
+    }
+
+    private int turn(long nowUs) {
+        return (int) (Scatter.mix(link.me().id() + nowUs) >>> 34);
+    }
+
+    private void askAwaited(long nowUs) {
         askUs = nowUs;
         for (long other : awaited) {
             send(other);
@@ -124,6 +153,7 @@ final class EdgeProbe {
         boolean isFirst = opinions.isEmpty();
         opinions.put(from, answer.liveEdge());
         awaited.remove(Long.valueOf(from));
+        isOriginUnheard |= answer.flags().more();
         if (asker.isCurrent(SegmentKey.rendition(segment), answer)) {
             opinions.remove(from);
             opinions.forEach((other, edge) -> {
@@ -137,7 +167,7 @@ final class EdgeProbe {
             askOthersThan(from, link.nowUs());
         }
         if (awaited.isEmpty()) {
-            end(Refusal.NOT_PUBLISHED);
+            conclude(link.nowUs());
         }
     }
 
