@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * queue it will not, and each move adds to the queue. So a queue first makes the home wait longer. If it does harm even so,
  * or is long and stands, that is a jam: the home takes the lowest rung, and makes do with the boxes that it has.
  *
- * <p>Only replies are evidence. Boxes that have left answer nothing, and full ones say so at once; both need every hedge.
+ * <p>Only replies are evidence, or the lack of any. Boxes that have left answer nothing, and full ones say so at once; both need every hedge.
  * A {@link Strain} has the same effects. The values come from the runs in journal/backing-off.md.
  */
 public final class Jam {
@@ -37,6 +37,11 @@ public final class Jam {
     /** The queue has drained once so many ranges in a row have not met it. */
     private static final int PROMPT_RANGES = 2;
 
+    /** A way that is blocked for no longer is a jam only if bids go on failing, within the second time. */
+    private static final long HICCUP_US = 300_000;
+
+    private static final long SUSPECT_US = 4_000_000;
+
     private final Hold hold;
     private final Strain strain;
     private final Delay greetings = new Delay();
@@ -44,6 +49,7 @@ public final class Jam {
     private int falseAlarms;
     private int promptRanges;
     private long patienceUs = PATIENCE_US;
+    private long blockedUs = Times.LONG_AGO;
     private long longSinceUs = Times.NEVER;
 
     Jam(RandomGenerator random, Strain strain) {
@@ -78,7 +84,15 @@ public final class Jam {
     /** A box has been given up as silent, in spite of any grace. */
     void onSilent(boolean leased, long nowUs) {
         patienceUs = delays(nowUs) && !leased ? Math.min(2 * patienceUs, MOST_PATIENCE_US) : patienceUs;
-        if (queueUs(nowUs) > 0) {
+        if (queueUs(nowUs) > 0 || nowUs - blockedUs < SUSPECT_US) {
+            hold(nowUs);
+        }
+    }
+
+    /** Boxes and shards have answered nothing for so long. Behind a sudden queue, no reply comes in time to show it. */
+    void onBlocked(long forUs, long nowUs) {
+        blockedUs = nowUs;
+        if (forUs > HICCUP_US) {
             hold(nowUs);
         }
     }

@@ -431,6 +431,9 @@ public final class Pool {
     }
 
     void onGrant(long shard, Grant grant, AnswerDecoder.GrantsDecoder field) {
+        if (makesDoInAJam()) {
+            return;
+        }
         Link link = new Link(home, this, shard, grant, field);
         for (Link earlier : links) {
             if (earlier.grant.box() == grant.box()) {
@@ -584,6 +587,18 @@ public final class Pool {
                 && link.ageUs() > 2 * reel.periodUs()
                 && nowUs - likedUs > 2 * reel.periodUs()
                 && link.newest(home.asker.isCongested() ? 0 : bestRung()) < edge.sequence() - 2;
+    }
+
+    /** Behind a queue, a list may come after the boxes that it was to replace have answered. Greeting it would add to the queue. */
+    private boolean makesDoInAJam() {
+        return home.jam.delays(home.nowUs())
+                && !reel.isLive()
+                && !home.forCopy
+                && lacking(home.nowUs()) == 0
+                && links.stream()
+                                .filter(link -> link.offers(0, sequence) != 0 && link.busy == 0)
+                                .count()
+                        >= Jam.BOXES;
     }
 
     /** Makes room by forgetting a box that never answered, or else the one that was most often full. */

@@ -45,6 +45,7 @@ public final class Pools {
     private long asksPaidUs = Times.LONG_AGO;
     private long silentUs = Times.LONG_AGO;
     private long doubtedUs = Times.LONG_AGO;
+    private long heardUs = Times.LONG_AGO;
     private long thinUs = Times.LONG_AGO;
     private long youngUs = Times.LONG_AGO;
     private double plenty = PLENTIFUL;
@@ -113,6 +114,7 @@ public final class Pools {
         for (Pool pool : pools) {
             Link box = pool.find(head.box(), head.term(), head.grant());
             if (box != null && box.isSealed(inbound)) {
+                onHeard();
                 if (isPunch) {
                     box.onPunch(head, from);
                 } else if (inbound.type() == FeedDecoder.TEMPLATE_ID) {
@@ -239,6 +241,18 @@ public final class Pools {
             pools.forEach(each -> each.doubtAll(!hadBegun));
         }
         silentUs = now;
+    }
+
+    /** Something has come from a box, a shard or an origin. */
+    void onHeard() {
+        heardUs = nowUs();
+    }
+
+    /** Boxes and shards seldom fail together. If nothing at all has come since all boxes were doubted, the way is blocked. */
+    void onAskOverdue() {
+        if (doubtedUs > heardUs) {
+            jam.onBlocked(nowUs() - doubtedUs, nowUs());
+        }
     }
 
     /** Boxes would notice a restarted shard only at their next beat, unless their viewers told them. */

@@ -340,6 +340,7 @@ final class Search {
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
         home.alarm.strain.onFailed(nowUs);
+        home.onAskOverdue();
         congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > (pool.isRelays() ? INSISTENT_ASKS : 1) || !pool.reel.isLive() || crowd) {
@@ -362,6 +363,7 @@ final class Search {
             return;
         }
         long now = home.nowUs();
+        home.onHeard();
         if (undecidedUs != Times.NEVER) {
             home.link.witness().decided(now - undecidedUs);
             undecidedUs = Times.NEVER;
