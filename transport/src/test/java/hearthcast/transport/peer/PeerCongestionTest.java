@@ -81,6 +81,30 @@ class PeerCongestionTest {
         assertThat(householdsShareBeside(liar, street)).isGreaterThan(0.8);
     }
 
+    @ParameterizedTest
+    @CsvSource({"7000, true, 1", "20000, true, 1", "7000, false, 0.99"})
+    void behindAShortBufferALiarUnderALowLimitLeavesTheHouseholdMostOfItsLine(
+            int bufferUs, boolean hidesQueue, double clockRate) {
+        Street limited = new Street(LINE, 16 * MBPS);
+        limited.uplink.bufferUs = bufferUs;
+        Host liar = limited.viewer(20_000);
+        liar.hidesQueue = hidesQueue;
+        liar.clockRate = clockRate;
+
+        assertThat(householdsShareBeside(liar, limited)).isGreaterThan(0.75);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its round trip never changes, as on a long route", withExceptions = AssertionError.class)
+    void aViewerThatDelaysPacketsByWhatTheQueueDoesNotLeavesTheHouseholdItsLine() {
+        Street limited = new Street(LINE, 16 * MBPS);
+        limited.uplink.bufferUs = 50_000;
+        Host liar = limited.viewer(20_000);
+        liar.padsQueueToUs = 50_000;
+
+        assertThat(householdsShareBeside(liar, limited)).isGreaterThan(0.8);
+    }
+
     /** At these distances the ceiling ends the liar's heavy losses before they have lasted a second. */
     @ParameterizedTest
     @ValueSource(ints = {20_700, 23_500, 26_300})

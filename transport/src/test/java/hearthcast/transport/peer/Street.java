@@ -141,7 +141,11 @@ final class Street implements Source {
             if (datagram.from == BOX) {
                 long queueUs = uplink.queueUs();
                 Runnable arrival = () -> viewer.downlink.carry(bytes, () -> viewer.hear(datagram, queueUs));
-                uplink.carry(bytes, () -> after(detourUs + untilTurnUs(), () -> travel(viewer, arrival)));
+                uplink.carry(
+                        bytes,
+                        () -> after(
+                                detourUs + untilTurnUs() + Math.max(0, viewer.padsQueueToUs - Math.max(0, queueUs)),
+                                () -> travel(viewer, arrival)));
             } else {
                 Runnable back = () -> travel(viewer, () -> box.hear(datagram));
                 if (viewer.uplink == null) {
@@ -240,6 +244,9 @@ final class Street implements Source {
 
         /** Whether it stamps each packet as if that had met no queue at the box. */
         boolean hidesQueue;
+
+        /** It holds each packet back for as much of this time as the box's queue has not. */
+        int padsQueueToUs;
 
         int meanLateUs;
         long playedBytes;
