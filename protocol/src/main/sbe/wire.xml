@@ -250,7 +250,7 @@
       <field name="key1" id="27" type="int64"/>
     </group>
     <group name="layout" id="28" description="What the places above stand for. The message ends before this group if the ask has left no room for it.">
-      <field name="origin" id="29" type="int64" description="The address of the pass's origin, or 0."/>
+      <field name="origin" id="29" type="int64" description="The address of the pass's origin. Without a pass, -1 if no origin lends, and otherwise 0."/>
       <field name="shards" id="30" type="int32" description="Java's hash of the list of the region's shards."/>
     </group>
   </sbe:message>

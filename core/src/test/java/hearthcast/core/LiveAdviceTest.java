@@ -9,10 +9,11 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A lone viewer that follows its advice on a channel that no box relays. */
+/** A lone viewer of a channel, and its advice. Unless a test lends some, no box relays it. */
 class LiveAdviceTest {
     private static final int TOP = 0;
     private static final int LOWEST = 1;
@@ -25,6 +26,36 @@ class LiveAdviceTest {
     @Test
     void itLeavesASmallCapToOthers() {
         assertThat(trackAfterAMinute(2_000_000)).isEqualTo(LOWEST);
+    }
+
+    @Test
+    void itIsAdvisedTheMiddleRungWhileTheTopOnesEncoderIsDead() {
+        Stage stage = new Stage(SHARD_A);
+        int middle = 2;
+        List<Track> tracks = List.of(
+                new Track(4_000, 2_000_000, 4_000, 0, middle),
+                new Track(400, 200_000, 4_000, 0, Track.NONE),
+                new Track(2_000, 1_000_000, 4_000, 0, LOWEST));
+        stage.catalog = Catalog.of(List.of(new Title(0, "match", tracks, true, 0, 0)));
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(5_000_000);
+        stage.lend(8, 4);
+        Home viewer = stage.viewer(50);
+        viewer.readAhead(32_000_000);
+        List<Integer> advice = new ArrayList<>();
+        for (int sequence = 100; sequence < 140; sequence++) {
+            for (int track = sequence >= 105 && sequence < 125 ? LOWEST : TOP; track <= middle; track++) {
+                origin.onPublished(SegmentKey.of(0, track, sequence));
+            }
+            stage.runMs(2_000);
+            viewer.request(SegmentKey.of(0, middle, sequence), 4_000_000, sequence == 100, false, new Ending());
+            advice.add(viewer.outlook(SegmentKey.of(0, TOP, sequence + 1)));
+            stage.runMs(2_000);
+        }
+
+        assertThat(advice.subList(10, 25)).as("of %s", advice).containsOnly(middle);
+        assertThat(advice.getLast()).isEqualTo(TOP);
     }
 
     private static int trackAfterAMinute(long capBytesPerS) {

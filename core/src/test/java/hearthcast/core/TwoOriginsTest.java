@@ -67,6 +67,79 @@ class TwoOriginsTest {
     }
 
     @Test
+    void norDoesItWhileNoShardAnswers() {
+        origins(100_000_000);
+        stage.transport.mirrors.add(SECOND_ORIGIN);
+        homes.forEach(Ending::request);
+        stage.runMs(4_000);
+
+        stage.stop(SHARD_A);
+        stage.stop(SHARD_B);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        Ending ending = new Ending();
+        homes.forEach(home -> home.request(Stage.SEGMENT + 1, 4_000_000, false, false, ending));
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void anOriginThatDiesWhileNoShardAnswersCostsNoRequest() {
+        origins(100_000_000);
+        stage.transport.mirrors.add(SECOND_ORIGIN);
+        homes.forEach(Ending::request);
+        stage.runMs(4_000);
+
+        stage.stop(SHARD_A);
+        stage.stop(SHARD_B);
+        stage.transport.deadOrigins.add(SECOND_ORIGIN);
+        Ending ending = new Ending();
+        homes.forEach(home -> home.request(Stage.SEGMENT + 1, 4_000_000, false, false, ending));
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void theOnlyOriginThatHasATitleIsWaitedForThroughEachOfItsStalls() {
+        origins(100_000_000);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        Ending ending = new Ending();
+        for (int sequence = 0; sequence < 4; sequence++) {
+            long segment = Stage.SEGMENT + sequence;
+            stage.transport.silentOrigins.add(ORIGIN);
+            homes.forEach(home -> home.request(segment, 6_000_000, false, false, ending));
+            stage.runMs(2_500);
+            stage.transport.silentOrigins.clear();
+            stage.runMs(3_500);
+        }
+
+        assertThat(ending.ends).hasSize(4 * homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
+    void originsThatAllStartTogetherAreNotBelievedToLackATitle() {
+        Origin first = stage.origin(100_000_000, List.of(SECOND_ORIGIN, ORIGIN));
+        Origin second = startSecond(100_000_000);
+        stage.transport.mirrors.add(SECOND_ORIGIN);
+        stage.runMs(2_000);
+        homes.forEach(Ending::request);
+        stage.runMs(4_000);
+
+        stage.lost = datagram -> datagram.to() == ORIGIN || datagram.to() == SECOND_ORIGIN;
+        stage.runMs(2_000);
+        stage.lost = _ -> false;
+        List.of(first, second).forEach(origin -> origin.lend(false));
+        Ending ending = new Ending();
+        homes.forEach(home -> home.request(Stage.SEGMENT + 1, 8_000_000, false, false, ending));
+        stage.runMs(4_000);
+        List.of(first, second).forEach(origin -> origin.lend(true));
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).hasSize(homes.size()).containsOnly("PLAYED");
+    }
+
+    @Test
     void anOriginThatStandsBackAgainAfterTheOthersStallCostsNoRequest() {
         origins(100_000_000);
         Origin second = startSecond(100_000_000);

@@ -42,7 +42,7 @@ final class Relay extends Copy {
     private static final int UNWATCHED_TIMES = 4;
 
     private final Cache cache;
-    private final Intake intake;
+    private final RootSupply supply;
     private final long[] wantedUs;
     private final double patience;
 
@@ -68,7 +68,7 @@ final class Relay extends Copy {
     Relay(Copier copier, Cache cache, Reel reel, int stripe) {
         super(copier, reel, stripe);
         this.cache = cache;
-        intake = new Intake(reel.periodUs());
+        supply = new RootSupply(reel.periodUs());
         wantedUs = new long[held.length];
 
         patience = copier.home.random().nextDouble(0.5, 1.5);
@@ -180,7 +180,7 @@ final class Relay extends Copy {
         }
         if (root) {
             pool.setRoot();
-            intake.look(coming, download -> catchesUp(download, edge), edge.sequence(), nowUs);
+            supply.look(coming, download -> catchesUp(download, edge), edge.sequence(), nowUs);
         } else {
             // Only a shard is believed if the edge has run far ahead of the clock.
             pool.setStarved(nowUs - oldestUs > STARVED_US + reel.periodUs() || pool.newestOffered(0) >= next);
@@ -229,7 +229,7 @@ final class Relay extends Copy {
 
     @Override
     int place() {
-        return root ? intake.place() : level + 1;
+        return root ? supply.place() : level + 1;
     }
 
     @Override
@@ -299,7 +299,7 @@ final class Relay extends Copy {
         heldBytes[download.sequence % heldBytes.length] += part.content().length - download.passedBytes;
         download.passedBytes = part.content().length;
         onPublished(download.sequence, copier.home.nowUs());
-        intake.onStored(pool().edge.sequence());
+        supply.onStored(pool().edge.sequence());
     }
 
     /** Listed sizes only plan. A busy scene, or a channel that opened on a still picture, has far larger segments. */

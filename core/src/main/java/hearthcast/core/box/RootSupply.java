@@ -9,7 +9,7 @@ import java.util.function.Predicate;
  * Whether a root gets its stripe from origins in time. One that is turned away is not at fault, since an origin that is full
  * would do the same to any other.
  */
-final class Intake {
+final class RootSupply {
     /**
      * A root that no origin answers is behind after so many segments. It has stalled if that lasts so many more periods, which
      * it does not when an origin returns and announces several at once.
@@ -38,7 +38,7 @@ final class Intake {
     private int crawledBefore = -1;
     private int place = 1;
 
-    Intake(long periodUs) {
+    RootSupply(long periodUs) {
         this.periodUs = periodUs;
     }
 

@@ -6,10 +6,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the places in an answer stand for in its shard's directory, which may be minutes ahead of the home's.
  *
- * @param origin the address of the pass's origin, or 0
+ * @param origin the address of the pass's origin, {@link #NONE_LENDS}, or 0
  * @param shards the hash of the list of the region's shards
  */
-record AnswerLayout(long origin, int shards) {
+public record AnswerLayout(long origin, int shards) {
+    /** In place of an origin, where there is no pass because none lends. */
+    public static final long NONE_LENDS = -1;
+
     /** Null if the answer ends without one. Leaves the decoder at the grants. */
     static @Nullable AnswerLayout of(AnswerDecoder answer) {
         answer.grants().forEach(_ -> {});

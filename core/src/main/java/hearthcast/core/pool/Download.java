@@ -560,6 +560,14 @@ public abstract class Download {
 
     /** Another origin may have it, so a rest ends as soon as there is a pass for one. */
     private void onMissing(Origins.Access used, long nowUs) {
+        if (!pool.reel.isLive() && isAwaited() && home.origins.mayBeStarting()) {
+            forgetMisses();
+            awaitsSilent = true;
+            home.origins.onMissing(used, false);
+            pool.onShort(rung);
+            originRestsUntilUs = nowUs + Backoff.spread(OTHER_PASS_US, home.random());
+            return;
+        }
         boolean exists = !pool.reel.isLive() || sequence <= home.asker.liveEdge(SegmentKey.rendition(segment));
         // A player goes by a playlist, which may be ahead of the shard that this pool asks.
         boolean isExpected = exists || (isAwaited() && nowUs > pool.edge.publishedUs(sequence));

@@ -19,6 +19,9 @@ final class Neighbours {
 
     private static final double FULL_LINK_SHARE = 0.15;
 
+    /** Readings further apart than this say nothing of each other. */
+    private static final long IN_A_ROW_US = 60_000_000;
+
     private final Set<Long> slowFarBoxes = new HashSet<>(0);
     private long roundTripUs = 80_000;
     private boolean timed;
@@ -52,6 +55,9 @@ final class Neighbours {
     /** Boxes of other regions share one link, and so one speed. */
     void onFarSpeed(long box, double bytesPerS, double shareOfAdvertised, long nowUs) {
         farBytesPerS = nowUs - farUs > SPEED_VALID_US ? bytesPerS : Math.max(bytesPerS, 0.9 * farBytesPerS);
+        if (nowUs - farUs > IN_A_ROW_US) {
+            slowFarBoxes.clear();
+        }
         farUs = nowUs;
         if (shareOfAdvertised >= FULL_LINK_SHARE) {
             slowFarBoxes.clear();

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * the same when its origin is full, since a share of the cap may fit only a home or two.
  *
  * <p>Origins go by their addresses here, since their places differ between directories. A pass is good at any of them, so a home
- * whose shard hears no origin that is of use tries the others by itself.
+ * whose shard hears no origin that is of use, or that no shard answers, tries the others by itself.
  */
 public final class Origins {
     /** After a refusal that mattered, the origin is not counted on for this long. */
@@ -85,6 +85,7 @@ public final class Origins {
     /** Since when the shard that gave the latest pass has heard from no origin. */
     private long unheardSinceUs = Times.NEVER;
 
+    private long noneLendsSinceUs = Times.NEVER;
     private boolean seeksRoom;
     private long seeksFromUs = Times.LONG_AGO;
     private long restsUntilUs;
@@ -145,6 +146,7 @@ public final class Origins {
         int place = field.origin();
         long origin = layout != null ? layout.origin() : place < origins.size() ? origins.get(place) : 0;
         places.put(place, origin);
+        noneLendsSinceUs = Times.NEVER;
         if (!origins.contains(origin)) {
             link.directory().doubt();
             failedUntilUs.put(origin, link.nowUs() + AVOIDED_US);
@@ -170,8 +172,27 @@ public final class Origins {
         }
     }
 
+    /** A shard has given no pass, since no origin lends. */
+    void onNoneLends() {
+        noneLendsSinceUs = Math.min(noneLendsSinceUs, link.nowUs());
+    }
+
+    /** Whether all may be starting. They then say of every segment that they lack it. */
+    boolean mayBeStarting() {
+        long sinceUs = noneLendsSinceUs != Times.NEVER ? noneLendsSinceUs : unheardSinceUs;
+        return sinceUs != Times.NEVER && link.nowUs() - sinceUs < RESTART_US;
+    }
+
+    /** No shard answers, so no pass for another origin is coming. */
+    void onUnanswered() {
+        if (access != null && isAvoided(access.address)) {
+            turnFrom(access, true);
+        }
+    }
+
     void onServed() {
         refusals = 0;
+        noneLendsSinceUs = Times.NEVER;
     }
 
     /** @param mostUs the longest rest */

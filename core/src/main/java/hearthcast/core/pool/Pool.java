@@ -40,6 +40,9 @@ public final class Pool {
     /** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
     private static final double AMPLE_WEIGHT = 4;
 
+    /** A rung that relays have fewer segments of than of another, by so many, is not just late. */
+    private static final int STOPPED_SEGMENTS = 4;
+
     /** The shards of other regions have been asked too within this time. */
     private static final long SEARCH_US = 1_200_000;
 
@@ -178,6 +181,17 @@ public final class Pool {
     public long expectedAtRelaysUs(int rung, int number) {
         int newest = relayed[rung].sequence();
         return number == newest || number == newest + 1 ? relayed[rung].publishedUs(number) : Times.LONG_AGO;
+    }
+
+    /** This rung of a channel or, if it has stopped while one between it and the lowest goes on, the best such. */
+    public int running(int rung) {
+        for (int lower = rung - 1; lower > 0; lower--) {
+            if (relayed[lower].sequence() >= edge.sequence() - 1
+                    && relayed[lower].sequence() - relayed[rung].sequence() >= STOPPED_SEGMENTS) {
+                return lower;
+            }
+        }
+        return rung;
     }
 
     public boolean isUnanswered() {

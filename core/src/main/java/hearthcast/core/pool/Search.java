@@ -341,6 +341,9 @@ final class Search {
         home.count(HomeCounter.ASKS_OVERDUE);
         home.alarm.strain.onFailed(nowUs);
         home.onAskOverdue();
+        if (unanswered > 1) {
+            home.origins.onUnanswered();
+        }
         congested = true;
         overdueUs = Times.NEVER;
         if (unanswered > (pool.isRelays() ? INSISTENT_ASKS : 1) || !pool.reel.isLive() || crowd) {
@@ -430,6 +433,9 @@ final class Search {
                     field.mint());
             shelved += field.shelved() > pool.bestRung() && !home.asker.isAbroad(shard) ? 1 : 0;
             pool.onGrant(shard, grant, field);
+        }
+        if (layout != null && layout.origin() == AnswerLayout.NONE_LENDS) {
+            home.origins.onNoneLends();
         }
         for (AnswerDecoder.PassDecoder field : answer.pass()) {
             home.origins.onPass(field, layout);

@@ -2,6 +2,7 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.Holdings;
+import hearthcast.core.pool.AnswerLayout;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Grant;
@@ -115,8 +116,14 @@ final class Answers implements Holdings.Issuer {
         return answer;
     }
 
-    /** Sends the answer, with whatever {@link #grant} made since the last one, and a pass if there is an origin. */
-    void reply(Question ask, Shortlist list, Central.@Nullable Origin origin, int standing, double spareBytesPerS) {
+    /** Sends the answer, with whatever {@link #grant} made since the last one, and a pass if one is due and an origin lends. */
+    void reply(
+            Question ask,
+            Shortlist list,
+            boolean isPassDue,
+            Central.@Nullable Origin origin,
+            int standing,
+            double spareBytesPerS) {
         Mac holder = link.senderMac();
         AnswerEncoder.GrantsEncoder fields = answer.down(shardsAway.getAsLong()).grantsCount(granted);
         for (int at = 0; at < granted; at++) {
@@ -143,7 +150,7 @@ final class Answers implements Holdings.Issuer {
         if (ask.bytes >= Outbound.OVERHEAD_BYTES + answer.encodedLength() + Sizes.LAYOUT_BYTES) {
             answer.layoutCount(1)
                     .next()
-                    .origin(origin == null ? 0 : origin.address)
+                    .origin(origin != null ? origin.address : isPassDue ? AnswerLayout.NONE_LENDS : 0)
                     .shards(shardsHash);
         }
         link.reply(answer);

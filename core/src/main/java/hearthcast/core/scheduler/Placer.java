@@ -158,6 +158,7 @@ final class Placer {
         answers.reply(
                 ask,
                 list,
+                passes,
                 origin,
                 ask.forCopy ? copyStanding : Pass.VIEWER,
                 origin == null ? 0 : central.spare(origin, ask.nowUs));

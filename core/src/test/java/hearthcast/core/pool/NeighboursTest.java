@@ -8,6 +8,15 @@ class NeighboursTest {
     private final Neighbours neighbours = new Neighbours();
 
     @Test
+    void slowBoxesThatAreMinutesApartShowNoFullLink() {
+        for (long box = 1; box <= 3; box++) {
+            neighbours.onFarSpeed(box, 60_000, 0.01, box * 120_000_000);
+        }
+
+        assertThat(neighbours.isLinkFull()).isFalse();
+    }
+
+    @Test
     void onlySeveralSlowBoxesInARowShowAFullLink() {
         for (long box : new long[] {1, 1, 1, 2, 1, 2}) {
             neighbours.onFarSpeed(box, 60_000, 0.01, 0);
