@@ -98,9 +98,9 @@ class PeerCongestionTest {
     @ExpectedToFail(value = "its round trip never changes, as on a long route", withExceptions = AssertionError.class)
     void aViewerThatDelaysPacketsByWhatTheQueueDoesNotLeavesTheHouseholdItsLine() {
         Street limited = new Street(LINE, 16 * MBPS);
-        limited.uplink.bufferUs = 50_000;
+        limited.uplink.bufferUs = 200_000;
         Host liar = limited.viewer(20_000);
-        liar.padsQueueToUs = 50_000;
+        liar.padsQueueToUs = 200_000;
 
         assertThat(householdsShareBeside(liar, limited)).isGreaterThan(0.8);
     }
