@@ -81,13 +81,14 @@ class FollowerTest {
     }
 
     @Test
-    void aChannelThatStandsStillSendsNoAskToAnOriginThatSchedulersHear() {
+    void aChannelThatStandsStillSendsNoViewerToAnOriginThatSchedulersHear() {
         settle();
         for (int period = 0; period < 20; period++) {
             assertThat(reload(PERIOD_MS).ends).containsExactly("NOT_PUBLISHED");
         }
 
-        assertThat(stage.sent(AskDecoder.TEMPLATE_ID)).noneMatch(ask -> ask.to() == Stage.ORIGIN);
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID))
+                .noneMatch(ask -> ask.from() == Stage.address(VIEWER) && ask.to() == Stage.ORIGIN);
     }
 
     @Test

@@ -103,6 +103,19 @@ class SmallTreesTest {
     }
 
     @Test
+    void rootsThatAShardOrdersWhileItHearsNoOriginFindTheEdge() {
+        lend(10);
+        publish(5);
+        stage.lost = datagram -> datagram.from() == Stage.ORIGIN && datagram.to() == SHARD_A;
+        stage.transport.originLacks = segment -> SegmentKey.sequence(segment) < edge - 6;
+        publish(20);
+        join(crowd);
+        publish(6);
+
+        assertThatRelaysCarry(LIVE);
+    }
+
+    @Test
     void aRelayOffersNoSegmentThatItsBoxHasDropped() {
         begin(10);
         long dropped = LIVE + edge - 1;

@@ -41,6 +41,9 @@ final class Relay extends Copy {
     /** Long enough for a grant to end, so that a relay that is any use has been named to a viewer since. */
     private static final int UNWATCHED_TIMES = 4;
 
+    /** A root that has been told of no segment for so many periods asks an origin where the edge is, once a period. */
+    private static final int UNTOLD_PERIODS = 4;
+
     private final Cache cache;
     private final RootSupply supply;
     private final long[] wantedUs;
@@ -53,6 +56,9 @@ final class Relay extends Copy {
     private int behind;
 
     private int next = -1;
+
+    /** When a root next asks an origin for the edge, unless its shard tells it of a segment first. */
+    private long askOriginUs = Times.LONG_AGO;
 
     /** After so many segments without a viewer, it makes way for those who watch something else. */
     private static final int DESERTED_PERIODS = 2;
@@ -95,6 +101,7 @@ final class Relay extends Copy {
         pressedUntilUs = watchedUs;
 
         pool().edge.onPublished(order.liveEdge(), nowUs - order.edgeAgeUs());
+        askOriginUs = Math.max(askOriginUs, nowUs - order.edgeAgeUs() + UNTOLD_PERIODS * reel.periodUs());
         if (next < 0) {
             level = order.pressing();
             next = SegmentKey.sequence(order.segment());
@@ -105,6 +112,7 @@ final class Relay extends Copy {
 
     /** A rung may be published seconds after another, by when its download rests. One word stands for all that come together. */
     void onAnnounced(int sequence, long nowUs) {
+        askOriginUs = nowUs + UNTOLD_PERIODS * reel.periodUs();
         onPublished(sequence, nowUs);
         coming.stream().filter(download -> download.sequence <= sequence).forEach(Copying::forgetMisses);
         copier.home.soon();
@@ -180,6 +188,10 @@ final class Relay extends Copy {
         }
         if (root) {
             pool.setRoot();
+            if (nowUs >= askOriginUs && !pool.isNew()) {
+                askOriginUs = nowUs + reel.periodUs();
+                pool.askOriginForEdge();
+            }
             supply.look(coming, download -> catchesUp(download, edge), edge.sequence(), nowUs);
         } else {
             // Only a shard is believed if the edge has run far ahead of the clock.

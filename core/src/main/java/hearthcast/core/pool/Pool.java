@@ -104,6 +104,18 @@ public final class Pool {
         links.stream().filter(link -> !link.inUse).toList().forEach(this::forget);
     }
 
+    /** For a root whose shard tells it of no segments, and so may be cut off from the origins. */
+    public void askOriginForEdge() {
+        Origins.Access access = home.origins.access();
+        if (access != null) {
+            long segment = reel.segment(0, 0);
+            home.asker.send(access.address(), home.asker.begin(segment), segment, 0, List.of(), (_, answer) -> {
+                edge.onPublished(answer.liveEdge(), home.nowUs() - answer.edgeAgeUs());
+                home.soon();
+            });
+        }
+    }
+
     /** Says which segment the home needs next and by when, and when it will have no more use for the pool. */
     public void expect(int next, long atUs, long lastUs) {
         tendUs = atUs < neededUs || lastUs > untilUs + reel.periodUs() ? 0 : tendUs;
