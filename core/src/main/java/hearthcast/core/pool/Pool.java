@@ -53,6 +53,7 @@ public final class Pool {
     final int stripe;
 
     boolean isThronged;
+    boolean isEdgeTold;
 
     final WaitingList waiting = new WaitingList();
 
@@ -204,6 +205,11 @@ public final class Pool {
             }
         }
         return rung;
+    }
+
+    /** Whether this live segment is due by the clock, and the shard that answered last could not tell where the edge is. */
+    public boolean mayHaveMissed(int number) {
+        return !isEdgeTold && edge.publishedUs(number) <= home.nowUs();
     }
 
     public boolean isUnanswered() {

@@ -382,6 +382,7 @@ final class Search {
             wideLines = flags.wideLines();
         }
         heardAtHome |= !home.asker.isAbroad(shard);
+        pool.isEdgeTold = answer.liveEdge() >= 0;
         pool.edge.onPublished(answer.liveEdge(), now - answer.edgeAgeUs());
         int granted = take(shard, answer);
         named |= granted > 0;
