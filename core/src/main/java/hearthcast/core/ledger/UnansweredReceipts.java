@@ -26,6 +26,9 @@ final class UnansweredReceipts {
     /** On a busy box an open grant's total is kept this long, since a viewer's spare sources are used only now and then. */
     private static final long RESTED_US = 60_000_000;
 
+    /** A total that earlier grants have held back for this long does not also wait for the pause between batches. */
+    private static final long OVERDUE_US = Outbox.MOST_HELD_BACK_US + 2 * RIPE_US;
+
     private record Held(Receipt receipt, long sinceUs) {}
 
     static final Comparator<Receipt> LEASE_ORDER =
@@ -102,7 +105,9 @@ final class UnansweredReceipts {
         // Totals become free at their own times, and would each make a batch.
         boolean isDue = free.stream()
                 .anyMatch(entry -> entry.sinceUs() <= nowUs - holdUs
-                        && (!entry.receipt().isTotal() || clearedUs <= nowUs - holdUs));
+                        && (!entry.receipt().isTotal()
+                                || clearedUs <= nowUs - holdUs
+                                || entry.sinceUs() <= nowUs - OVERDUE_US));
         if (free.size() < Submitter.MAX_RECEIPTS && !isDue) {
             return List.of();
         }
