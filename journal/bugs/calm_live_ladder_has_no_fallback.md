@@ -13,6 +13,6 @@ since in a shortage its refusal would come after the player had left.
 
 **Cost.** In a live storm the fallback is withdrawn after one late attempt, about 4 s, and no longer at the first advice.
 
-**Open.** Such a viewer still stays on the lowest rung with the cap free: `LiveAdviceTest.itClimbsWhileTheCapIsFree` is expected to fail. Letting `Steering.isSafe` count the origin for a known live pool,
+**Left, and [fixed later](live_advice_ignores_free_cap.md).** Such a viewer stayed on the lowest rung with the cap free. Letting `Steering.isSafe` count the origin for a known live pool,
 while it has room for eight times what a film needs, passed that test and the core's top package, and left the figures of town-final, rural and live-sharp as they were, so they may never reach it. It was not kept, since perfect-storm and live-close
 did not finish in the time there was, and [cold relays' roots have emptied the cap before](../relays.md#small-crowds-on-a-small-cap).

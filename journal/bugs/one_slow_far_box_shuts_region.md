@@ -14,4 +14,4 @@
 The test was later seen to fail with one slow box counted as a full link.
 
 **A lead, by reading:** the set of slow boxes never ages. That is no fault in itself. A full link only raises the least speed that is asked of other regions, their measured speed lapses after 8 s, and one quick box empties the set.
-Three slow boxes that are far apart in time, with no quick one between, still count as a full link. Nothing was changed or run.
+Three slow boxes that are far apart in time, with no quick one between, counted as a full link. A gap of a minute now empties the set.

@@ -11,3 +11,4 @@
 **A first try** dismissed only stripes. From 15 boxes to 40, both trees then ran side by side, and a request was downgraded.
 
 **Tests.** In `SmallTreesTest`: `stripesOutlastTheSixteenthBox`, and `newViewersGetRelaysAfterTheCountOfBoxesHasCrossedThatForStripes`, which failed from 16 to 6 and from 15 to 40. From 16 to 15 it passed without the fix.
+The tester's script then held on real processes, once.

@@ -14,3 +14,4 @@ The shard dismisses it, unless no origin's share could feed any root.
 **Cost.** A new place in a beat, 253, which a shard of 0.5.0 takes for the highest level. If an origin's own line is too slow for its share, each stripe replaces a sound root every 10 s.
 
 **Tests.** `SmallTreesTest.rootsThatGetHalfTheChannelsRateFromTheOriginAreReplaced`, seen to fail first, and `rootsStayIfItIsTheOriginThatIsTooSlow`. Under a large cap the first passed without the fix.
+The case and its control held, each with 90 of 90 segments.

@@ -1,6 +1,6 @@
 # A sudden squeeze on a shared link refused nearly everything
 
-**Open: a fix was made, and undone. Found by** `OverloadTest`; see [backing off](../backing-off.md).
+**Fixed behind short queues, and open behind long ones (K95). Found by** `OverloadTest`; see [backing off](../backing-off.md).
 
 **Cause.** A home took only replies as evidence of a jam, and those come last. Counting the link's packets by kind, in the squeeze's third second greetings had risen from 81 a second to 2,578, and asks from 6 to 428, on a link of 3,400.
 Each home had given up two boxes, doubted the rest, and was looking for more on the top rung.
@@ -31,7 +31,10 @@ At twice capacity, the first rule alone gives 25, 33 and 64.
 **Why it was undone.** A change that is made only to refuse less may not refuse more on a published scenario. With the second rule `metro-premiere` refused 0.7 per 100,000, and without it 0.2. That is a few requests on one seed, and may
 be chance; no other seed was run. The first rule cannot stay alone. Three narrower forms of the second were tried. One, for a queue of 210 ms or a bid that had outlasted its patience, gave 0.4 there. The others, for a measured
 queue of 210 ms or of 1 s, failed `homesHoldBackWhenOnlyTransfersAreHeldUp` at 1.2 times behind 2 s. That case is fragile: at e04b115a too, one of four loads from 1.19 to 1.22 times relapses, and exceeds the limit.
-Homes returned together; [that is mended](../top-rung.md#jams). The next step is to run 16e70021 on several seeds of `metro-premiere`.
+Homes returned together; [that is mended](../top-rung.md#jams).
+
+**Why it is back.** With homes returning apart, all of `OverloadTest`'s ordinary cases pass with it. Seeds 1 and 2 of `metro-premiere` refuse nothing, and downgrade 878 and 1,228, both with it and without.
+[Other scenarios and worlds](live_advice_ignores_free_cap.md) were run only together with other fixes, and one world refuses more. `behindAShortQueueEvenTheFirstSecondsRefuseNoMoreThanTheExcess` is its test.
 
 **What no try mended.** Behind a queue of 2 s, a round trip takes a request's whole time. The queue fills in the first 2 s, in which most homes have sent nothing and cannot know, and all that start in the first 4 s are lost.
 
