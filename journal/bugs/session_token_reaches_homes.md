@@ -11,6 +11,8 @@ A value of 4 characters or more counts in names, ids, cues and links. If neither
 
 **Rejected.** Judging by looks takes `1080p60` for a token, and misses `opensesame`. Leaving out only the one parameter makes a credential of `lang=french` wherever a signature covers it. Searching whole lines for short values finds them in sequence numbers.
 
+**Failed try.** The first version trusted loose names for short values, and refused `?passthrough=audio` beside a group called `audio`, even with `--public-urls` (`aWordIsNoCredentialForANameThatOnlyLooksLikeOne`).
+
 **Test.** `SourceSecretsTest.norDoesAShortOneOrOneThatTheSourceGave`, `aFileOfTextThatRepeatsACredentialIsRefused` and `aCookieStaysACredentialOnceItIsReplaced`, seen to fail first.
 
 **Cost.** Up to two requests for each doubtful value that is repeated. A package whose chapters or subtitles have a credential is refused; live, such a segment is a gap.

@@ -411,6 +411,25 @@ class SourceSecretsTest extends PackageStage {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "passthrough=audio,",
+        "key=audio,",
+        "authMode=audio,",
+        "key=audio, PUBLIC_URLS",
+        "token=audio, PUBLIC_URLS"
+    })
+    void aWordIsNoCredentialForANameThatOnlyLooksLikeOne(String query, Flag flag) throws Exception {
+        serve(playlist("", "a.ts"));
+        var files = cdn.script;
+        cdn.script = ask -> ask.name().equals("top.m3u8")
+                ? ok(master("v.m3u8") + "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\"\n")
+                : files.apply(ask);
+        publish(new Edition(input("/top.m3u8?" + query, Keys.OPEN_FILES, flag == null ? Set.of() : Set.of(flag))));
+
+        assertThat(whatHomesGet()).contains("GROUP-ID=\"audio\"");
+    }
+
     @Test
     void aHarmlessValueIsNoCredentialThoughASignatureCoversIt() throws Exception {
         String query = "lang=french&s=0123456789abcdef";

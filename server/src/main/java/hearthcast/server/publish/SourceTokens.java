@@ -55,6 +55,9 @@ final class SourceTokens {
     private static final Pattern CREDENTIAL = Pattern.compile(
             "(?i)auth(?!or$)|token|secret|pass|sig(?:nature)?$|hmac|hdn|credential|jwt|(?:^|api.?|access.?)key$");
 
+    /** A short value is often an ordinary word, as in {@code passthrough=audio}, so under other names its source is asked. */
+    private static final Pattern SURE_CREDENTIAL = Pattern.compile("(?i)(?:token|secret|password|authorization)$");
+
     /** Headers that describe the caller. */
     private static final Pattern PLAIN_HEADER =
             Pattern.compile("(?i)User-Agent|Referer|Origin|Accept.*|X-Forwarded-.*");
@@ -225,7 +228,8 @@ final class SourceTokens {
                 : isGiven && isPrivate && value.length() >= LEAST_UNNAMED_CHARS && !isTime(value)) {
             spellings.add(written);
             spellings.addAll(spellingsOf(value));
-        } else if (isCredential(name)
+        } else if (isPrivate
+                && SURE_CREDENTIAL.matcher(name).find()
                 && value.length() >= LEAST_WORD_CHARS
                 && !value.matches("(?i)true|false|none|null")) {
             doubts.put(value, new Doubt(patternOf(value), () -> true));
