@@ -68,4 +68,23 @@ At cd7018c0, where a shard counts the bytes that it sends homes, and has one mor
 
 No grant was wrong. The median per CPU-second is 15% lower, and within the old build's range.
 
-Origins and live ingest have not been timed.
+## Origin
+
+*After* is cd7018c0.
+
+```sh
+./hearthcast bench origin
+```
+
+| Run | Transfers per CPU-second | Cold | p99, ms | Cold p99, ms | At the cap, Mbps | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before 1 | 3,937 | 2,604 | 3.5 | 7.1 | 7,607 | 1.1 |
+| After 1 | 4,032 | 2,688 | 2.5 | 4.6 | 7,614 | 1.4 |
+| Before 2 | 4,639 | 2,907 | 2.1 | 4.4 | 7,614 | 0.2 |
+| After 2 | 4,194 | 2,632 | 2.2 | 4.7 | 7,614 | 0.2 |
+| Before 3 | 4,875 | 2,890 | 2.1 | 4.6 | 7,612 | 0.6 |
+| After 3 | 4,587 | 2,525 | 2.2 | 6.0 | 7,614 | 0.5 |
+
+Both held 4,500 transfers a second, with none lost or wrong. The medians per CPU-second are about a tenth lower, and within the old build's range.
+
+Live ingest and the gateway have not been timed.
