@@ -340,3 +340,26 @@ Additions and mechanical changes to follow an interface or a format's version ar
 | old_publisher_id_twice | As strict about wrong bytes | It accepts a refusal that lists nothing, as the case's note proposed, and never in the control. Any failure of the old publisher passes for that refusal; `RecallTest` requires its message. |
 | old_publisher_sets_numbers_back | **Weaker** | It accepts 404 and a new start, where the original requires that numbers carry on at the player's URL. It shows that a player is no longer left standing. It does not show the promise kept, so the original is still open. |
 | origin_moved_by_name_doubles_cap | As strict about the cap | It measures the cap twice. It requires half the cap in use only the second time, after `apply --stopped`, since the replacement now waits for that. The same load runs throughout. |
+
+### From 1489b13f to 7a72aa66
+
+Two model testers that wrote none of the changes read them, and ran nothing. Tests whose helpers were only split or given neutral arguments are left out.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| The placement bench's `wrong` | Looser; mended in part | One dropped datagram forgave every missing order, and now forgives one. An order may still come later than the old 1 s, which `MixedRoutersTest` checks in virtual time. |
+| `LiveChangesTest.aTopPlaylistThatBecomes...` | Weaker in time | It wanted the playlist six segments after the variants stopped, and then waited for up to 1,000 steps. |
+| `SuccessionTest.throughLagLoopsGaps...` | Other input | The pause that one failing seed had been given is out. No restart had downtime any more. |
+| `LeaseWorld` | Narrower | Every origin claimed a seat, so none was like one of 0.5.0. |
+| `CloneStory` | New | It compares sums, so a lease that is paid twice can hide behind one that is past telling. It has one box, and no `--paid`. |
+| `RunCreditTest`, two of late proofs; `LiveCdnTest.aLongWindow...` | Were wrong; as strict | They pinned a dropped proof and the gaps. The old inputs are kept. |
+| `CreditTest.aBlindStart...`, `ClonesTest.aBoxThatCannotRead...` | As strict | More starts reach the same bound. |
+| `ChannelPlayerTest.aPlayerIsNotThrownBack...` | As strict | All origins answer before the late end, which now needs them. |
+| `StretchesTest.anEarlierTitleThatIsMisread...` | As strict | Its old input is now read rightly, and has its own test. |
+| `RecoveryTest`, `CopiedFolderTest`, `LedgerRestoreTest`, `AuditTest`, the audit | Stricter | |
+| Drills' cap | Stricter | But placement is not recorded, though the cap now covers it. |
+| `PlayedTest` | As strict | Its new expected failure demands the opposite of the same helper, so a fix has to tell the two apart. |
+| old_publisher_sets_numbers_back, adapted again | **Weaker** | It still accepts 404 and a new start, so the original stays open. |
+
+Changes after 7a72aa66 have had no second reader. Among them are the authors' answers to the three rows after the first, and the tests that now give `--copy-keys`.
+Nor have the copies of restart_leaves_past_as_gaps and mpd_first_cuts_hls_past that play every segment. The originals count gaps, which an unread past no longer has.
