@@ -212,5 +212,5 @@ From eight model testers: of publishing, live channels, the core, the operator's
 - `Search.listShards` lists four of a region's shards, so a larger region with several drains may miss boxes.
 - `Recall` counts emptied servers as having answered when it judges whether a restore is blind. Two purges of one title at once share a note.
 - A box of 3c44df0 writes `usage` only at its tenth review or a clean stop. If it is killed before that and upgraded under `--monthly-gb`, it may upload nothing until the next month.
-- **Seen:** the README's `sim` prints `receipts_expired=8`, while the promise of credit holds. They are [replays](verdicts/checks.md).
+- **Seen:** the README's `sim` prints `receipts_expired=8`, while the promise of credit holds. They are [replays](verdicts.md).
 - Key hosts that alternate at random may make `publish` refuse an unchanged package. Fetched ASS subtitles that open with a comment are **seen** to be refused, since [the check for error texts](bugs/error_text_as_subtitles_or_key.md).
