@@ -210,7 +210,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | Lead | Verdict | Evidence |
 |---|---|---|
 | A freed disk does not rejoin | fixed | [Entry](bugs/freed_disk_does_not_rejoin.md) |
-| Health does not name a full disk | open | Seen again: Ratis's election thread died as it stored its vote, and told nobody. |
+| Health does not name a full disk | fixed | [Entry](bugs/election_hides_full_disk.md) |
 | `control resume` on new hosts asks for a restart | fixed, with no JUnit test | [Entry](bugs/control_port_change_passes.md) |
 | A server that restarts cannot pass a waiver on | left | A witness must not forget what it once said, and one that has only a peer's word may have. `control waive` can be repeated. |
 | A middle admin token | fixed | [Entry](bugs/second_admin_token_is_forgotten.md) |

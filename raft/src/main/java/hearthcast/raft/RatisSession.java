@@ -47,6 +47,10 @@ final class RatisSession {
     private static final Duration LONELY = Duration.ofSeconds(2);
 
     private static final Duration ASIDE = Duration.ofSeconds(5);
+
+    /** A candidate asks for votes far more often. If it cannot store its own, Ratis ends its elections and tells nobody. */
+    private static final Duration MUTE = Duration.ofSeconds(15);
+
     private static final int PURGE_STEPS = 64;
     private static final Duration CLOSING = Duration.ofSeconds(30);
 
@@ -70,6 +74,7 @@ final class RatisSession {
     private final Stall stall = new Stall();
     private final Map<Integer, Long> storedAtFollowers = new ConcurrentHashMap<>();
     private volatile long mayStandAtNs = System.nanoTime();
+    private volatile long stoodNs = System.nanoTime();
     private volatile long leadersCommitIndex = -1;
 
     private final AtomicReference<@Nullable Throwable> diskFault = new AtomicReference<>();
@@ -124,6 +129,7 @@ final class RatisSession {
         try {
             server.start();
             started = true;
+            stoodNs = System.nanoTime();
         } catch (RuntimeException e) {
             throw new IOException(e);
         }
@@ -141,6 +147,11 @@ final class RatisSession {
         }
         if (!info.isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the log has closed itself");
+        }
+        if (!info.isCandidate()) {
+            stoodNs = System.nanoTime();
+        } else if (System.nanoTime() - stoodNs > MUTE.toNanos()) {
+            throw new IOException("its vote could not be stored");
         }
         purgeALittle();
         stall.look(
@@ -298,6 +309,7 @@ final class RatisSession {
 
     /** Before this replica asks for a vote. Asking counts its own, which must be allowed and durable. */
     void beforeStanding(RequestVoteRequestProto request) throws IOException {
+        stoodNs = System.nanoTime();
         if (System.nanoTime() - mayStandAtNs < 0) {
             throw new IOException("standing aside");
         }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -251,6 +253,26 @@ class LostDiskTest {
         group.commit(5);
         group.awaitAgreement(leader, first);
         assertThat(group.replica(faulty).health().recoveries()).isZero();
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void candidateThatCouldNotStoreItsVoteNamesTheDiskAndCarriesOn() throws Exception {
+        List<Path> obstacles = new ArrayList<>();
+        for (int index : new int[] {first, second}) {
+            Path segments = new DataDir(group.dir(index), Group.NAME, index).segments();
+            obstacles.add(Files.createDirectories(segments.resolve("raft-meta.tmp/obstacle"))
+                    .getParent());
+        }
+        group.stop(leader);
+
+        Await.until(group::toString, () -> group.toString().contains("carries on by itself"));
+        for (Path obstacle : obstacles) {
+            Disks.wipe(obstacle);
+        }
+
+        group.commit(5);
+        group.awaitAgreement(first, second);
     }
 
     @Test
