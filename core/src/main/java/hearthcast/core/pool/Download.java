@@ -318,7 +318,10 @@ public abstract class Download {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
-            int unasked = free & ~leftToOrigins(free, box != null, nowUs);
+            if (box == null) {
+                leaveSlowOrigins(free, nowUs);
+            }
+            int unasked = free & ~chunksAtOrigin();
             if (unasked != 0
                     && mayTryOrigin(nowUs)
                     && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
@@ -533,21 +536,16 @@ public abstract class Download {
         }
     }
 
-    /** Those for which no origin need be asked. A second place in one's queue is no better than the first, but another may have room. */
-    private int leftToOrigins(int free, boolean hasBox, long nowUs) {
+    /** No other is asked for the same chunks, since a thin line looks just like a slow origin. */
+    private void leaveSlowOrigins(int free, long nowUs) {
         for (Range range : ranges) {
             if (range.access != null
-                    && !hasBox
                     && range.isTimed()
                     && (range.chunks() & free) != 0
                     && 1e6 * range.secondsTo(range.end(), chunkBytes) > ORIGIN_SPAN_SHARE * leftUs(nowUs)) {
                 onOriginFull(range.access);
-                if (ranges.stream().noneMatch(each -> each.access != null && home.origins.isAt(each.access))) {
-                    return chunksAtOrigin() & ~range.chunks();
-                }
             }
         }
-        return chunksAtOrigin();
     }
 
     /** A viewer keeps trying. Relays are many, so their bids must not add up while an origin is full. */
