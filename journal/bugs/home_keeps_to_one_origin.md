@@ -11,3 +11,5 @@ This is ported from [the unreleased work](../unreleased-work.md), where origins 
 A home whose own line is barely enough also tries other origins. On a stage it made up to three times the bids, took 0.2% more bytes, and played as much.
 
 **Test.** `SmallSharesTest`, of whose seven cases six were seen to fail first. The drill was not repeated.
+
+**Partly undone,** since on real lines it [cost far more](thin_line_fetches_twice.md). The bug is open.
