@@ -22,7 +22,7 @@ The next commit, 834ddff7, sets the tree back, so reverting it brings the work b
 | gap_becomes_a_segment | [Ported](bugs/gap_becomes_a_segment.md) |
 | automatic_stream_mixes_the_past | [Ported](bugs/automatic_stream_mixes_the_past.md) |
 | Players led past an end, which its `Reloaders` closed | [Ported](bugs/player_led_into_next_programme.md) |
-| A home keeps to one origin while others have room (K131) | [Ported](bugs/home_keeps_to_one_origin.md) |
+| A home keeps to one origin while others have room (K131) | [Ported, and undone](bugs/home_keeps_to_one_origin.md) |
 
 Only its entries in `journal/bugs` and its changed tests have been gone through, and not the entries on its features.
 

@@ -12,4 +12,4 @@ A home whose own line is barely enough also tries other origins. On a stage it m
 
 **Test.** `SmallSharesTest`, of whose seven cases six were seen to fail first. The drill was not repeated.
 
-**Partly undone,** since on real lines it [cost far more](thin_line_fetches_twice.md). The bug is open.
+**Undone,** since on real lines it [cost far more](thin_line_fetches_twice.md). The bug is open.

@@ -9,8 +9,11 @@
 **A try that failed.** Asking only until the line is known. Two slow origins look like a known line too, and the test of small shares failed.
 The stage does not show the refusals, only the further bids: 22 for 16. The guess is that a real connection goes on filling the line after it is dropped.
 
-**Fix.** That part is undone, since thin lines are far more usual than shares that fit one home. A viewer still turns to another origin when it is refused, or for its next range.
+**Another.** Asking for nothing twice, but still turning from a slow origin for the next range. On real processes that took the refusals from 26 of 32 to 7, twice, for a mark of 6.
+Without any turn for slowness the case held, as it did before the fix.
 
-**Cost.** Five of the seven cases of small shares fail again, and are expected to.
+**Fix.** The whole fix is undone, since thin lines are far more usual than shares that fit one home. Turning only on a refusal passed none of its cases.
+
+**Cost.** Six of the seven cases of small shares fail again, and are expected to.
 
 **Test.** `SmallSharesTest.aSegmentThatJustFitsTheLineIsNotAskedForTwice`.

@@ -55,9 +55,6 @@ public abstract class Download {
     /** In a jam each source is dear, so one is given all of a lowest rung that it can send in this share of the time left. */
     private static final double JAM_SPAN_SHARE = 0.5;
 
-    /** An origin that needs more than this share of the time left is too slow by itself. */
-    private static final double ORIGIN_SPAN_SHARE = 0.9;
-
     public final Pool pool;
     public final int rung;
     public final int sequence;
@@ -318,9 +315,6 @@ public abstract class Download {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
-            if (box == null) {
-                leaveSlowOrigins(free, nowUs);
-            }
             int unasked = free & ~chunksAtOrigin();
             if (unasked != 0
                     && mayTryOrigin(nowUs)
@@ -523,27 +517,6 @@ public abstract class Download {
             }
             if (!busy) {
                 onOriginFailed(used, nowUs);
-            } else {
-                onOriginFull(used);
-            }
-        }
-    }
-
-    /** It bids no more often for having a choice. A copy has time to wait, and a throng fills all origins alike. */
-    private void onOriginFull(Origins.Access used) {
-        if (!home.forCopy && !pool.isThronged() && home.origins.onFull(used) && !home.asker.isCongested()) {
-            pool.askAfresh();
-        }
-    }
-
-    /** No other is asked for the same chunks, since a thin line looks just like a slow origin. */
-    private void leaveSlowOrigins(int free, long nowUs) {
-        for (Range range : ranges) {
-            if (range.access != null
-                    && range.isTimed()
-                    && (range.chunks() & free) != 0
-                    && 1e6 * range.secondsTo(range.end(), chunkBytes) > ORIGIN_SPAN_SHARE * leftUs(nowUs)) {
-                onOriginFull(range.access);
             }
         }
     }

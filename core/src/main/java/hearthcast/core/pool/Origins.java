@@ -12,18 +12,15 @@ import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A home's passes for origins, and how welcome it has lately been there. It uses the latest. When that origin fails or lacks a
- * segment, it turns at once to another for which it still has one, and asks for passes that avoid the first. A viewer does much
- * the same when its origin is full, since a share of the cap may fit only a home or two.
+ * segment, it turns at once to another for which it still has one, and asks for passes that avoid the first.
  *
  * <p>Origins go by their addresses here, since their places differ between directories. A pass is good at any of them, so a home
  * whose shard hears no origin that is of use, or that no shard answers, tries the others by itself.
@@ -46,15 +43,6 @@ public final class Origins {
     /** One that shards have not heard from for longer is not just restarting. */
     private static final long RESTART_US = 8_000_000;
 
-    /** One that had no room is taken to be full for this long. That is about a request's time. */
-    private static final long FULL_US = 4_000_000;
-
-    /** A viewer looks for room at no more origins than this, since each costs it an ask and the origin a connection. */
-    private static final int CHOICES = 4;
-
-    /** Once a shard has had no other origin with room to name, it is not asked for one for about this long. */
-    private static final long IN_VAIN_US = 30_000_000;
-
     /** @param isLastResort whether its shard has named an origin that the home was avoiding, and so knows of no better */
     record Access(Pass pass, Key key, long address, long endUs, boolean isLastResort) {}
 
@@ -72,9 +60,6 @@ public final class Origins {
     /** The origin that shards have last meant by each place. */
     private final Map<Integer, Long> places = new TreeMap<>();
 
-    /** When each last had no room for this home. */
-    private final Map<Long, Long> fullUs = new TreeMap<>();
-
     private final Map<Long, Access> passes = new TreeMap<>();
     private @Nullable Access access;
     private long missing = -1;
@@ -86,8 +71,6 @@ public final class Origins {
     private long unheardSinceUs = Times.NEVER;
 
     private long noneLendsSinceUs = Times.NEVER;
-    private boolean seeksRoom;
-    private long seeksFromUs = Times.LONG_AGO;
     private long restsUntilUs;
     private long failedUs = Times.LONG_AGO;
     private long troubledUs = Times.LONG_AGO;
@@ -133,7 +116,7 @@ public final class Origins {
         failedUntilUs.values().removeIf(untilUs -> untilUs <= link.nowUs());
         lackingUntilUs.values().removeIf(untilUs -> untilUs <= link.nowUs());
         places.forEach((place, origin) -> {
-            if (isAvoided(origin) || (seeksRoom && isUsable(origin))) {
+            if (isAvoided(origin)) {
                 sources.addFirst((long) ~place);
             }
         });
@@ -158,15 +141,8 @@ public final class Origins {
             Pass pass = new Pass(link.me().id(), link.me().epoch(), field.standing(), field.expiresUs());
             Key key = link.mac().wrap(new Key(field.key0(), field.key1()), pass.expiresUs(), 0, pass.standing());
             long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
-            if (seeksRoom && field.spareBytesPerS() > 0 && !isUsable(origin)) {
-                seeksFromUs = link.nowUs();
-            }
-            seeksRoom = false;
             access = new Access(pass, key, origin, endUs, isAvoided(origin));
             passes.put(origin, access);
-            if (isFull(access)) {
-                turnToRoom();
-            }
             spareBytesPerS = field.spareBytesPerS();
             unheardSinceUs = spareBytesPerS < 0 ? link.nowUs() + (long) (1e6 * spareBytesPerS) : Times.NEVER;
         }
@@ -199,25 +175,6 @@ public final class Origins {
     void onRefused(long mostUs) {
         long restUs = Backoff.doubled(FIRST_REST_US, refusals++, mostUs);
         restsUntilUs = link.nowUs() + Backoff.spread(restUs, link.env().random());
-    }
-
-    /** It has turned a viewer away, or is too slow. Returns whether a pass for one more origin should be asked for. */
-    boolean onFull(Access used) {
-        if (!hasChoice()) {
-            return false;
-        }
-        fullUs.put(used.address, link.nowUs());
-        if (isAt(used)) {
-            turnToRoom();
-        }
-        boolean seeks = link.nowUs() >= seeksFromUs
-                && usable().count() < Math.min(CHOICES, listed().size())
-                && usable().allMatch(this::isFull);
-        if (seeks) {
-            seeksRoom = true;
-            seeksFromUs = link.nowUs() + Backoff.spread(IN_VAIN_US, link.env().random());
-        }
-        return seeks;
     }
 
     /** The origin has failed a fetch that mattered, or everyone is about to turn to it. */
@@ -304,28 +261,6 @@ public final class Origins {
 
     private List<Long> listed() {
         return link.directory().topology().origins();
-    }
-
-    private Stream<Access> usable() {
-        return passes.values().stream()
-                .filter(held ->
-                        link.nowUs() < held.endUs && !isAvoided(held.address) && listed().contains(held.address));
-    }
-
-    private boolean isUsable(long origin) {
-        return usable().anyMatch(held -> held.address == origin);
-    }
-
-    private boolean isFull(Access held) {
-        return link.nowUs() - fullUs(held) < FULL_US;
-    }
-
-    private long fullUs(Access held) {
-        return fullUs.getOrDefault(held.address, Times.LONG_AGO);
-    }
-
-    private void turnToRoom() {
-        usable().min(Comparator.comparingLong(this::fullUs)).ifPresent(held -> access = held);
     }
 
     private boolean hasFailed(long origin) {
