@@ -361,5 +361,27 @@ Two model testers that wrote none of the changes read them, and ran nothing. Tes
 | `PlayedTest` | As strict | Its new expected failure demands the opposite of the same helper, so a fix has to tell the two apart. |
 | old_publisher_sets_numbers_back, adapted again | **Weaker** | It still accepts 404 and a new start, so the original stays open. |
 
-Changes after 7a72aa66 have had no second reader. Among them are the authors' answers to the three rows after the first, and the tests that now give `--copy-keys`.
-Nor have the copies of restart_leaves_past_as_gaps and mpd_first_cuts_hls_past that play every segment. The originals count gaps, which an unread past no longer has.
+### From 7a72aa66 to 6e677976
+
+A third model read these, and ran nothing.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `SmallSharesTest`: homes that meet at one origin, a segment too much for one, origins that shards cannot hear | **Weaker** | "Every segment plays" is now expected to fail for three of the four groups of homes (50, 60, 70) and in the other two tests. The three groups share one test that stops at the first failure. Loads and limits are the same; asking a second origin was taken out of the product. |
+| `ShownMpdTest`: tuning in during an outage | **Weaker** | The box now sees the MPD 30 s earlier too. A box that first sees it during the outage is no longer checked; that freeze is a known issue again. |
+| `LeasedCapTest`: the cap under any faults | **Weaker in coverage; fault workload changed** | Same 300 seeds, timing and limits, but origins now never claim a seat (as in 0.5.0), where they always did. Origins that claim lose this run with 1 to 7 origins. |
+| `LeasedCapTest`: origins stand back; `LeaseWorld` | As strict; fault workload changed | Same seeds, timing and limits. Adds runs with 4 and 5 origins. In a fifth of the seeds, every other origin now claims no seat. The model also drops lapsed surpluses. |
+| `ShownMpdTest`: calendar ahead | Replaced | The code no longer takes an age from the calendar. A new case in `ChannelPlayerTest` is about a calendar that is ahead. |
+| `LiveChangesTest`: two changes of top playlist | As strict; timing changed | Same checks without the final wait, but the publisher's tasks now run inline, so these two no longer meet thread races. |
+| `ControlServerTest`, `RecallTest` (four restores) | As strict; new behaviour | Checks are still exact. They now expect titles published after the backup to survive. |
+| `CdnTest`, `SourceSecretsTest`: keys | As strict; new behaviour | A fetched key now needs `--copy-keys`. Refusal and copied bytes are both checked, with the new wording. |
+| `FormatsTest`, `SourceBytesTest`, `LiveFieldTest` | As strict | They now ask for keys to be copied; checks are the same. |
+| `OverloadTest`, `CommandLineTest` | As strict | Only wording changed: an expected failure's reason, and an error message. |
+| `RerunTest`, `HomeSourcesTest`, `AnswerTest`, `TestCluster`, `MemoryCluster`, `Street`, `CdnStage`, `PackageStage` | As strict | Helpers were extracted or extended; existing cases keep their values. |
+| `SuccessionTest` | Stricter; fault workload added | The same six seeds run as before, and again with the encoder down for three segments. |
+| `LiveAdviceTest`: climbing while the cap is free | Stricter | It was expected to fail and must now pass. |
+| Adapted `restart_leaves_past_as_gaps` | Stricter | Same workload and waits. Unread segments count as gaps too, and 8 s later the first 200 must play with the right bytes. |
+| Adapted `mpd_first_cuts_hls_past` | Stricter | The old check stays, and every listed segment must also answer 200 within eight tries. Bytes are not compared. |
+
+Since then `LeasedCapTest` runs its first test with and without seats, and the fourth group of `SmallSharesTest` is expected to fail too.
+The two cases were adapted since the originals count gaps, which an unread past no longer has.

@@ -16,11 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeasedCapTest {
     private static final double ALL = 0.999;
 
-    @Test
-    void theCapHoldsUnderAnyFaultsAndAllOfItIsUsableAfterwards() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCapHoldsUnderAnyFaultsAndAllOfItIsUsableAfterwards(boolean claimSeats) {
         IntStream.range(0, Integer.getInteger("seeds", 300)).parallel().forEach(seed -> {
             LeaseWorld world = new LeaseWorld(seed, 1 + seed % 7);
-            world.claimsSeat = _ -> false;
+            world.claimsSeat = _ -> claimSeats;
             world.loss = seed % 3 * 0.05;
             for (int step = 0; step < 60; step++) {
                 world.run(world.random.nextDouble() * (world.random.nextBoolean() ? 2 : 20));
