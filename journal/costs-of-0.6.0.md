@@ -68,6 +68,19 @@ At cd7018c0, where a shard counts the bytes that it sends homes, and has one mor
 
 No grant was wrong. The median per CPU-second is 15% lower, and within the old build's range.
 
+At ccaf7ef0:
+
+| Run | Decisions per CPU-second | Decisions a second | Wait, s |
+|---|--:|--:|--:|
+| Before 1 | 33,187 | 64,550 | 1.2 |
+| After 1 | 50,375 | 69,518 | 1.8 |
+| Before 2 | 47,847 | 69,331 | 0.5 |
+| After 2 | 47,082 | 68,646 | 2.3 |
+| Before 3 | 52,011 | 69,591 | 1.3 |
+| After 3 | 47,021 | 69,121 | 0.4 |
+
+No grant was wrong, and no difference shows beyond the spread.
+
 ## Origin
 
 *After* is cd7018c0.
