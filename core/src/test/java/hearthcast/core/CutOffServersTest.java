@@ -1,5 +1,7 @@
 package hearthcast.core;
 
+import hearthcast.core.catalog.Nonce;
+import hearthcast.core.catalog.Catalog;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
 import static hearthcast.core.Stage.SHARD_A;
@@ -77,6 +79,22 @@ class CutOffServersTest {
     }
 
     @Test
+void serversThatStayUpThroughARestoreForgetTheEdgeOfAnIdsEarlierEdition() {
+Origin origin = stage.origin(20_000_000);
+stage.runMs(1_000);
+origin.onPublished(LIVE + 700);
+stage.runMs(100);
+
+stage.catalog = Catalog.of(stage.catalog.titles().stream().map(title -> title.withNonce(new Nonce(1, 1))).toList());
+stage.runMs(3_000);
+origin.onPublished(LIVE + 7);
+stage.runMs(100);
+
+probe();
+assertThat(homes).extracting(home -> home.liveEdge(SegmentKey.rendition(LIVE))).containsOnly(7);
+}
+
+@Test
     void aChannelThatHasNotBegunCostsOneAskOfEachScheduler() {
         assertThat(probe()).allMatch(ending -> ending.ends.equals(List.of("NOT_PUBLISHED")));
         assertThat(homes).allMatch(home -> home.counters().get(HomeCounter.ASKS) == 2);
