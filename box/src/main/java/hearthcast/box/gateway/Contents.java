@@ -1,5 +1,7 @@
 package hearthcast.box.gateway;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
@@ -21,7 +23,9 @@ final class Contents {
     private static final Pattern TIMED =
             Pattern.compile("(" + TrackLayout.LIVE_MPD_FOLDER + ".*/)([0-9]{1,18})\\.\\w+");
 
-    private final TitleIndex index;
+    private record Listed(String file, boolean isGap, boolean isRange) {}
+
+private final TitleIndex index;
     private final long heapBytes;
     private final byte @Nullable [] fields;
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
@@ -70,13 +74,26 @@ final class Contents {
     }
 
     private Set<String> unreadIn(String path) {
-        Set<String> files = new HashSet<>();
-        boolean isGap = false;
+        return listedIn(path).stream()
+.filter(one -> !one.isGap && (one.isRange || !index.files().containsKey(one.file)))
+.map(Listed::file)
+.collect(Collectors.toSet());
+}
+
+boolean isGap(String file) {
+return index.playlists().entrySet().stream()
+.filter(playlist -> playlist.getValue().contains("#EXT-X-GAP"))
+.flatMap(playlist -> listedIn(playlist.getKey()).stream())
+.anyMatch(one -> one.isGap && one.file.equals(file));
+}
+
+private List<Listed> listedIn(String path) {
+List<Listed> files = new ArrayList<>();
+boolean isGap = false;
         boolean isRange = false;
         for (PlaylistLine line : PlaylistLine.split(index.playlists().getOrDefault(path, ""))) {
-            String file = line.isUri() && !isGap ? Rungs.resolve(path, line.text()) : "";
-            if (!file.isEmpty() && (isRange || !index.files().containsKey(file))) {
-                files.add(file);
+            String file = line.isUri() ? Rungs.resolve(path, line.text()) : "";
+            if (!file.isEmpty()) { files.add(new Listed(file, isGap, isRange));
             }
             isGap = !line.isUri() && (isGap || line.tag().equals("EXT-X-GAP"));
             isRange = !line.isUri() && (isRange || line.tag().equals("EXT-X-BYTERANGE"));

@@ -33,12 +33,16 @@ record Request(HttpRequest head, String address, Target target, Player player, P
 
     /** VLC stops for good at a third. */
     boolean hasSpentItsRedirects() {
-        return head.headers().get("User-Agent", "").contains("VLC/")
+        return isVlc()
                 && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && target.waited().compareTo(Patience.LONGEST_SILENCE) > 0;
     }
 
-    /** mpv reads with ffmpeg's library. */
+    boolean isVlc() {
+return head.headers().get("User-Agent", "").contains("VLC/");
+}
+
+/** mpv reads with ffmpeg's library. */
     boolean isFfmpeg() {
         String agent = head.headers().get("User-Agent", "");
         return agent.contains("Lavf/") || agent.contains("mpv");

@@ -159,7 +159,7 @@ final class Responder {
                 count(GatewayCounter.CUT_OFF, 1);
                 sendAway(location, title, request, reply);
             }
-            case Found.PastEnd _ -> reply.noContent();
+            case Found.NoContent _ -> reply.noContent();
             case Found.Nothing(String why) -> notFound(why, reply);
         }
     }
