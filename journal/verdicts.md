@@ -6,13 +6,13 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | Id | Verdict | Evidence |
 |---|---|---|
 | K1 | fixed | `SecondCopiesTest.anEndOnOneOriginIsNotConfirmed...`; [the entry](bugs/ended_event_has_one_copy.md) |
-| K2 | fixed for retirement; impossible for a recording whose keepers are all down; open for the window | `RecordingsTest.newKeepersDoNotVouchForEachOtherAndCannotAllBeRetired`. With all three down no copy is in reach, and none is lost. A running channel then drops its window so as to go on; no fix was tried. |
+| K2 | Fixed for retirement, and for an event with a waiting standby; impossible while no copy is in reach | `RecordingsTest.newKeepersDoNotVouchForEachOtherAndCannotAllBeRetired`; [entry](bugs/down_keepers_drop_event.md). Only a window of under a minute is dropped, whose segments no origin could serve. |
 | K3 | fixed | `RecordingsTest.halfARecordingIsNeitherHealthy...`; [the design](inventory.md), and [a lost end](bugs/lost_last_change_looks_healthy.md) |
 | K4, clean restarts; an origin away at a takeover on the same encoder | Fixed | `HandoverTest.earlierStandbysCostNoLeapOnTheLastWritersEncoder`; [entry](bugs/needless_leap_drops_event.md) |
 | K4, the origins in reach lack an edition that can come back | Fixed | `HandoverTest.aLongPastIsKeptWhileItMayYetComeBack`; [entry](bugs/spooled_event_leaps.md) |
 | K4, every origin crashes under a waiting standby | Fixed | `HandoverTest.anEventWithAStandbyKeepsItsPastThroughACrashOfEveryOriginIfItsPublisherLives`; [entry](bugs/crash_with_standby_drops_event.md) |
-| K4, a leap where another publisher may have written unseen | Impossible | Numbers that players may have had cannot be used again, and a playlist's numbers have no holes, so the past cannot stay in it. Listing it again under the new numbers would replay it to those who are watching, so that is done only for a finished encoder. [Entry](origin-runs.md) |
-| K4, past 50,000 segments | Not reached | It is a stated limit of the index, with a notice. [Entry](bugs/event_index_grows.md) |
+| K4, a leap where another publisher may have written unseen | Fixed for the recording, if the encoder lists the past; impossible in the running playlist | Numbers that players may have had cannot be used again, and a playlist's numbers have no holes. `HandoverTest.anEventThatLeaptHasItsStartWhileItRuns` is expected to fail. [Entry](bugs/leap_cuts_recording.md) |
+| K4, past 50,000 segments | Open; no new attempt | It needs an index in pages, which is a new format for every home. `LiveAdsTest.anEventOfAnyLengthKeepsItsStart` is expected to fail. [Entry](bugs/event_index_grows.md) |
 | K5, HLS | Fixed | `LongPastTest.aSuccessorReadsWhatWasStillOwed`; [entry](bugs/restart_leaves_past_as_gaps.md) |
 | K5, an MPD leaves out what came before its publisher | Not reached | The manual says so. |
 | K6, zeroed sectors | fixed | `LostDiskTest.twoLogsWhoseLastAcknowledgedEntryIsZeroedWaitForTheOperator`; [entry](bugs/zeroed_sectors_lose_credit.md) |
@@ -47,7 +47,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K23, power cuts of boxes and origins; Ratis after its close | not reached | |
 | K24 | impossible | Without the close's backup nothing records which leases it paid. The group closes nothing until the operator accepts that: `ReconcilerTest.noPeriodClosesOnAWordAloneUntilReplaysAreAccepted`; [entry](bugs/known_replay_paid_twice.md). After a million receipts it [refuses the name](bugs/backup_ends_doubt_too_soon.md). |
 | K25, K130 | fixed by refusal, but for ids from `Allocate` or `Load`, and after `recover` | K19's test, and `RecallTest.aRestoreAmongServersWhoseDisksMayAllBeOldTakesNoTitleWithoutANonce`; [entry](bugs/old_disks_hide_repeated_ids.md). Promise 1 keeps its clause for the rest. |
-| K26 | A kept `Title`: fixed. An unheard server's live number: not reached. | `GivenIdsTest`. [Entry](bugs/kept_title_gives_other_bytes.md) |
+| K26 | Fixed | `GivenIdsTest`, [entry](bugs/kept_title_gives_other_bytes.md); `CutOffServersTest`, [entry](bugs/reused_id_keeps_old_edge.md) |
 | K27, replaced with the same size and sample | Fixed, where the source gives versions | `SourceBytesTest.aFileThatIsReplacedUnreadIsRefusedThoughItsSizeAndSampleStay`. [Entry](bugs/old_playlist_new_segments.md) |
 | K27, replaced between manifest and sizes | Fixed | `SourceBytesTest.aPackageWithoutKeysWhoseManifestsFollowItsSegmentsIsRefused` |
 | K27, half replaced before `publish` began | Impossible in general | Every answer is that of a package at rest that was spliced from two encodes, which is legal. The title has what the source gives its own players. [Entry](changing-sources.md) |
@@ -64,7 +64,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K32, old origins hide an uncounted standby | Impossible | No server has a trace of that standby, so the publisher sees what it sees after a plain crash. Leaping then would cost every event its past. [Entry](counted-standbys.md) |
 | K33 | Fixed | `LiveChangesTest.aNameThatWasForgottenLongAgoDoesNotGiveTheNextRunsBytes`; [entry](bugs/expired_name_is_reused.md) |
 | K34 | A choosing query: fixed. Unverified or changed bytes: impossible. | [Entry](bugs/fallback_drops_choosing_query.md). A redirected player's bytes never pass the box, and one that is cut off can get neither their hashes nor word of a new edition. |
-| K35, the encoder goes back a few numbers | Fixed, but for three cases in the README | `LiveAdsTest.anEncoderThatGoesBackAFewNumbersSharesNoneWithItsFallbackForAnotherFile`; [entry](bugs/fallback_has_other_numbers.md) |
+| K35, the encoder goes back a few numbers | Fixed, but open for three cases in the README | `LiveAdsTest.anEncoderThatGoesBackAFewNumbers...`; `norDoesATwinEncoderThatTakesOver` is expected to fail. [Entry](bugs/fallback_has_other_numbers.md) |
 | K35, it skips some while its publisher restarts | Not a bug | `HandoverTest.numbersThatAnEncoderSkipsWhileItsPublisherRestartsStayItsOwn` passed with no change to the numbering. |
 | K36, `append_list` | Impossible | The fallback gives one segment the count 1 and later 0, and the gateway may not change a count. No playlist agrees with both, and the gateway does not write the fallback's. Its test stays expected to fail. [Entry](bugs/fallback_has_other_discontinuity_count.md) |
 | K36, playlists' counts differ for good | Fixed for three triggers | A new rung, one that returns, and a doubled tag; [entry](bugs/new_rung_counts_from_zero.md). A changing key and a full window were not reached. |
@@ -81,7 +81,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K43, a viewer returns; thumbnails | See [the gateway's](gateway.md) | |
 | K44, `index` and `bitstreamSwitching` | Fixed | `SourceBytesTest.anMpdNamesNoFileThatTheTitleLacks`. [Entry](bugs/template_side_files_missing.md) |
 | K44, an unknown tag at a spliced window's head | Impossible | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
-| K44, a dead backup stays listed | Not reached | The source's own top playlist lists it too, and it pages as frozen. |
+| K44, a dead backup stays listed | Fixed for a recording; not a bug while the channel runs | Players read a top playlist once, and need a backup that returns. [Entry](bugs/recording_offers_dead_rung.md) |
 | K45 | Not reached | None of its three sightings was repeated. |
 | K46 | fixed | By [nonces](nonces.md) and terms, so repair need compare no hashes: `OriginUploadsTest.noHomeGetsTheFirstRunsBytesFromADiskThatReturnsAfterAResume`, `ReusedIdTest`, `OriginsTest.anOriginRefusesOtherBytes...` |
 | K47 | Not a bug of this code | It was seen only on [unreleased work](unreleased-work.md), where it is still untraced. `PlacementBenchTest` and the new `MixedRoutersTest` pass, and the second catches a [planted](planted-faults.md) wrong pair. |

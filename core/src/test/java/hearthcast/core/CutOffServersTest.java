@@ -1,7 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.core.catalog.Nonce;
-import hearthcast.core.catalog.Catalog;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
 import static hearthcast.core.Stage.SHARD_A;
@@ -9,6 +7,8 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Topology;
@@ -79,22 +79,26 @@ class CutOffServersTest {
     }
 
     @Test
-void serversThatStayUpThroughARestoreForgetTheEdgeOfAnIdsEarlierEdition() {
-Origin origin = stage.origin(20_000_000);
-stage.runMs(1_000);
-origin.onPublished(LIVE + 700);
-stage.runMs(100);
+    void serversThatStayUpThroughARestoreForgetTheEdgeOfAnIdsEarlierEdition() {
+        Origin origin = stage.origin(20_000_000);
+        stage.runMs(1_000);
+        origin.onPublished(LIVE + 700);
+        stage.runMs(100);
 
-stage.catalog = Catalog.of(stage.catalog.titles().stream().map(title -> title.withNonce(new Nonce(1, 1))).toList());
-stage.runMs(3_000);
-origin.onPublished(LIVE + 7);
-stage.runMs(100);
+        stage.catalog = Catalog.of(stage.catalog.titles().stream()
+                .map(title -> title.withNonce(new Nonce(1, 1)))
+                .toList());
+        stage.runMs(3_000);
+        origin.onPublished(LIVE + 7);
+        stage.runMs(100);
 
-probe();
-assertThat(homes).extracting(home -> home.liveEdge(SegmentKey.rendition(LIVE))).containsOnly(7);
-}
+        probe();
+        assertThat(homes)
+                .extracting(home -> home.liveEdge(SegmentKey.rendition(LIVE)))
+                .containsOnly(7);
+    }
 
-@Test
+    @Test
     void aChannelThatHasNotBegunCostsOneAskOfEachScheduler() {
         assertThat(probe()).allMatch(ending -> ending.ends.equals(List.of("NOT_PUBLISHED")));
         assertThat(homes).allMatch(home -> home.counters().get(HomeCounter.ASKS) == 2);

@@ -57,7 +57,7 @@ final class OpenTitles {
         record Elsewhere(Title title, String location) implements Found {}
 
         /** For ffmpeg past an MPD's end, since it takes no error for that; and for a gap, since VLC takes an error for the end. */
-record NoContent() implements Found {}
+        record NoContent() implements Found {}
 
         record Nothing(String why) implements Found {}
     }
@@ -139,7 +139,9 @@ record NoContent() implements Found {}
             return new Found.Redirect(
                     HttpResponseStatus.FOUND, target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
         }
-        if ((request.isVlc() && contents.isGap(target.file())) || (later == null && request.isFfmpeg() && contents.isPastEnd(target.path()))) { return new Found.NoContent();
+        if ((request.isVlc() && contents.isGap(target.file()))
+                || (later == null && request.isFfmpeg() && contents.isPastEnd(target.path()))) {
+            return new Found.NoContent();
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");

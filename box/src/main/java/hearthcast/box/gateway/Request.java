@@ -39,10 +39,10 @@ record Request(HttpRequest head, String address, Target target, Player player, P
     }
 
     boolean isVlc() {
-return head.headers().get("User-Agent", "").contains("VLC/");
-}
+        return head.headers().get("User-Agent", "").contains("VLC/");
+    }
 
-/** mpv reads with ffmpeg's library. */
+    /** mpv reads with ffmpeg's library. */
     boolean isFfmpeg() {
         String agent = head.headers().get("User-Agent", "");
         return agent.contains("Lavf/") || agent.contains("mpv");

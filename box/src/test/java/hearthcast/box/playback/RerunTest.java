@@ -122,6 +122,21 @@ class RerunTest extends ChannelStage {
     }
 
     @Test
+    void aRecordingOffersNoRungThatDiedBeforeItsEnd() throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 10; segment++) {
+            encode(segment, segment < 5 ? new int[] {HIGH, LOW} : new int[] {LOW});
+        }
+        assertThat(text("top.m3u8")).contains("900.m3u8");
+
+        encoder.end(LOW);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(text("top.m3u8")).contains("300.m3u8").doesNotContain("900");
+        assertThat(text("900.m3u8")).contains("ENDLIST");
+    }
+
+    @Test
     void aSegmentThatWasAGapDoesNotMakeItAnotherEvent() throws Exception {
         encoder.segment(0, HIGH, LOW);
         start(encoder, "top.m3u8", false);

@@ -1,6 +1,5 @@
 package hearthcast.core.origin;
 
-import org.jspecify.annotations.Nullable;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells shards the newest segment of each live rendition that an origin keeps. In a large cluster it tells only two in each
@@ -46,7 +46,8 @@ final class Announcer {
     }
 
     /** @param edition null if the catalogue did not have it yet */
-private record Edge(long segment, long publishedUs, @Nullable Title edition) {}
+    private record Edge(
+            long segment, long publishedUs, @Nullable Title edition) {}
 
     private record Listener(boolean isHeralded, boolean canHerald, long heardUs) {}
 
@@ -77,7 +78,9 @@ private record Edge(long segment, long publishedUs, @Nullable Title edition) {}
         untold.put(
                 rendition,
                 edges.merge(
-                        rendition, new Edge(segment, nowUs, titleOf(segment)), (old, next) -> next.segment > old.segment || isOfOther(old, next.edition) ? next : old));
+                        rendition,
+                        new Edge(segment, nowUs, titleOf(segment)),
+                        (old, next) -> next.segment > old.segment || isOfOther(old, next.edition) ? next : old));
         tellNews(nowUs);
     }
 
@@ -124,17 +127,17 @@ private record Edge(long segment, long publishedUs, @Nullable Title edition) {}
     /** A title that is not in the catalogue may only not have reached this origin yet, so it is kept for a while. */
     private boolean isOver(Edge edge, long nowUs) {
         Title title = titleOf(edge.segment);
-return title == null ? nowUs - edge.publishedUs > UNLISTED_US : !title.live() || isOfOther(edge, title);
-}
+        return title == null ? nowUs - edge.publishedUs > UNLISTED_US : !title.live() || isOfOther(edge, title);
+    }
 
-/** A restore of control may give an id to another edition. */
-private static boolean isOfOther(Edge edge, @Nullable Title listed) {
-return edge.edition != null && listed != null && !listed.isSameEdition(edge.edition);
-}
+    /** A restore of control may give an id to another edition. */
+    private static boolean isOfOther(Edge edge, @Nullable Title listed) {
+        return edge.edition != null && listed != null && !listed.isSameEdition(edge.edition);
+    }
 
-private @Nullable Title titleOf(long segment) {
-return directory.catalog().title(SegmentKey.title(segment));
-}
+    private @Nullable Title titleOf(long segment) {
+        return directory.catalog().title(SegmentKey.title(segment));
+    }
 
     private void tell(List<Edge> news, long nowUs) {
         boolean areFew = listeners.size() <= FEW_SHARDS;

@@ -106,6 +106,7 @@ public final class LiveChannel {
     private @Nullable LiveStart starting;
 
     private @Nullable EndCheck endCheck;
+    private @Nullable Remake remake;
 
     /** Looks at the encoder while this publisher waits. */
     private LiveSource lookout;
@@ -262,6 +263,10 @@ public final class LiveChannel {
     }
 
     private void publish(long nowMs) throws IOException {
+        if (remake != null) {
+            state = remake.poll(nowMs) ? state : State.ENDED;
+            return;
+        }
         Title next = successor;
         if (next != null) {
             if (stream.prepare(nowMs) && stream.hasNews(nowMs)) {
@@ -271,7 +276,12 @@ public final class LiveChannel {
             return;
         }
         try {
-            state = stream.poll(destination, nowMs, () -> mayEnd(nowMs)) ? state : State.ENDED;
+            if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
+                remake = stream.hasDroppedPast()
+                        ? new Remake(destination, stream, new LiveStream(input, 0, env, notices), notices, nowMs)
+                        : null;
+                state = remake == null ? State.ENDED : state;
+            }
             endCheck = stream.isEnding(nowMs) ? endCheck : null;
             doubtedMs = Long.MAX_VALUE;
         } catch (TermUnknown e) {
@@ -349,7 +359,7 @@ public final class LiveChannel {
     private void followCatalogue(long nowMs) {
         Listed news = listed;
         Title mine = title;
-        if (news == null || idOf(news.asked) != idOf(mine) || (mine == null && !standby)) {
+        if (news == null || remake != null || idOf(news.asked) != idOf(mine) || (mine == null && !standby)) {
             return;
         }
         Title current = news.current;

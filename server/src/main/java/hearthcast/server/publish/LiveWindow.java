@@ -342,6 +342,8 @@ final class LiveWindow {
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
         bound();
+        boolean isShortened = !isBounded && carried.size() + run.size() < until - first;
+        var _ = isShortened ? title.shortened.add(source.path()) : title.shortened.remove(source.path());
         return reading.seam;
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The media of a channel that has ended or been abandoned, by which a later publisher tells whether its encoder has the same event. */
@@ -24,6 +25,10 @@ final class Recording {
 
     private final Set<Long> keys = new HashSet<>();
     private final Set<Mark> marks = new HashSet<>();
+
+    /** Without those that are only kept for players who are behind. */
+    private final Set<Mark> listed = new HashSet<>();
+
     private final Set<Mark> met = new HashSet<>();
     private final @Nullable Mark last;
     private final boolean hasEnded;
@@ -31,7 +36,9 @@ final class Recording {
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
         NavigableMap<Long, Mark> ofTop = new TreeMap<>();
-        for (List<Piece> file : index.files().values()) {
+        Set<String> named = namedBy(index);
+        for (var entry : index.files().entrySet()) {
+            List<Piece> file = entry.getValue();
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
             for (Piece piece : media) {
@@ -40,6 +47,10 @@ final class Recording {
                 boolean isRecut = piece.offset() < 0 || (media.size() == 1 && file.size() > 1);
                 Mark mark = isRecut ? new Mark(file.getLast().end(), Piece.UNCHECKED) : Mark.of(piece);
                 marks.add(mark);
+                if (named.contains(entry.getKey()) || entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                    listed.add(mark);
+                }
+
                 if (top == Track.NONE || piece.track() == top) {
                     ofTop.put(SegmentKey.of(edition, piece.track(), piece.sequence()), mark);
                 }
@@ -74,7 +85,23 @@ final class Recording {
         for (int edition : keys.stream().map(SegmentKey::title).distinct().toList()) {
             held.addAll(destination.stock(edition));
         }
-        return !held.containsAll(keys) || met.size() > marks.size();
+        return !held.containsAll(keys) || met.size() > listed.size();
+    }
+
+    /** Whether the other has all that this one lists. */
+    boolean isPartOf(Recording other) {
+        Set<Mark> theirs = new HashSet<>(other.listed);
+        other.listed.forEach(mark -> theirs.add(new Mark(mark.length, Piece.UNCHECKED)));
+        return theirs.containsAll(listed);
+    }
+
+    private static Set<String> namedBy(TitleIndex index) {
+        return index.playlists().entrySet().stream()
+                .filter(playlist -> playlist.getValue().contains("#EXTINF"))
+                .flatMap(playlist -> PublishedNames.read(playlist.getKey(), playlist.getValue())
+                        .references())
+                .map(Reference::path)
+                .collect(Collectors.toSet());
     }
 
     private void meet(Part part) {
