@@ -1,5 +1,7 @@
 package hearthcast.lab.drill;
 
+import hearthcast.lab.scenario.Scenario;
+import java.util.function.LongConsumer;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -47,6 +49,7 @@ public final class HostedServer implements Wiring {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress side;
+    private final LongConsumer toHomes;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -61,6 +64,7 @@ public final class HostedServer implements Wiring {
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
         side = new SideEgress(rig, recorder("-side"));
+        toHomes = me.role() == Role.ORIGIN ? side::beforeSending : placementMeter();
     }
 
     /** Serves until the process is ended. */
@@ -76,7 +80,7 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side, toHomes);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
@@ -87,10 +91,21 @@ public final class HostedServer implements Wiring {
     }
 
     private Recorder recorder(String suffix) {
+        return recorder(rig, me, suffix);
+    }
+
+    static Recorder recorder(Rig rig, Server me, String suffix) {
         String writer = rig.plan()
-                .label(me.role().label() + cluster.spec().servers().indexOf(me) + suffix + "-"
+                .label(me.role().label() + rig.cluster().spec().servers().indexOf(me) + suffix + "-"
                         + System.currentTimeMillis());
-        return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(world));
+        return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(rig.world()));
+    }
+
+    private LongConsumer placementMeter() {
+        int schedulers = world.scenario().regions().stream().mapToInt(Scenario.Area::schedulers).sum();
+        PlacementEgress placement = new PlacementEgress(world.scenario().capBytesPerS(), schedulers);
+        SideEgress egress = new SideEgress(rig, recorder("-placement"));
+        return bytes -> egress.beforeSending(placement.covered(rig.nowUs(), bytes));
     }
 
     private OriginProcess startOrigin() throws IOException {

@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import java.util.function.LongConsumer;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -89,7 +90,7 @@ public final class ControlServer implements AutoCloseable {
     private long mayStepDownAtNs = System.nanoTime();
 
     private ControlServer(
-            Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers)
+            Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
             throws IOException {
         this.resources = resources;
         founding = new Command.Found(
@@ -107,7 +108,7 @@ public final class ControlServer implements AutoCloseable {
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
-        supply = new DirectorySupply(cluster.trust(), this::isInForce);
+        supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
@@ -115,15 +116,19 @@ public final class ControlServer implements AutoCloseable {
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
-        return start(cluster, index, dataDir, List.of());
+        return start(cluster, index, dataDir, List.of(), _ -> {});
     }
 
-    /** Returns at once, and joins the other replicas in the background. See {@link Replicas#config} for the peers. */
-    public static ControlServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers)
+    /**
+     * Returns at once, and joins the other replicas in the background. See {@link Replicas#config} for the peers.
+     *
+     * @param meter is told of all bytes of the directory before they go to homes
+     */
+    public static ControlServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
             throws IOException {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
         ControlServer server =
-                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers));
+                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers, meter));
         server.serve(me);
         server.signer.start();
         server.reconciler.start();

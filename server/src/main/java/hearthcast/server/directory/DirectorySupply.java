@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import java.util.function.LongConsumer;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.TrustStore;
@@ -70,8 +71,8 @@ public final class DirectorySupply {
     private volatile @Nullable BooleanSupplier hearsAllSchedulers;
 
     /** Control's own. Callers are turned away while {@code isCurrent} is false. */
-    public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent) {
-        this(trust, isCurrent, () -> 0, listing -> listing.settings().cap().ofControlReplica(), new Outlet(_ -> {}));
+    public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent, LongConsumer meter) {
+        this(trust, isCurrent, () -> 0, listing -> listing.settings().cap().ofControlReplica(), new Outlet(meter));
     }
 
     DirectorySupply(
