@@ -91,7 +91,7 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, false", "true, true, false", "false, false, false", "false, true, true"})
+    @CsvSource({"true, false, false", "true, true, false", "false, false, false", "false, true, false", "false, true, true"})
     void aPlayerKeepsItsNumbersAtAnEndWhenTheNextProgrammeBegins(
             boolean sawTheEnd, boolean anotherTunesIn, boolean boxRestarts) throws Exception {
         goOnAir();
@@ -117,6 +117,19 @@ class ChannelPlayerTest extends ChannelStage {
 
         assertThat(cluster.text(rung)).isEqualTo(followed + "#EXT-X-ENDLIST\n");
         assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
+    }
+
+    @Test
+    void aPlayerIsNumberedOnIntoAnEditionThatCameAndEndedBetweenTwoReloads() throws Exception {
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("c");
+
+        assertThat(cluster.text(rung)).containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n", "ENDLIST");
     }
 
     @ParameterizedTest
@@ -235,8 +248,10 @@ class ChannelPlayerTest extends ChannelStage {
         cluster.control = () -> {
             throw new IOException("control is out of this publisher's reach");
         };
-        cluster.isOutOfSight = null; // All its origins answer, and have yet to hear of the next edition.
         old.end(HIGH, LOW);
+        assertThat(pollAlone(replaced)).as("while an origin is away too").isEqualTo(State.PUBLISHING);
+        assertThat(cluster.text(rung)).isEqualTo(followed);
+        cluster.isOutOfSight = null; // All its origins answer, and have yet to hear of the next edition.
         assertThat(pollAlone(replaced)).isEqualTo(State.ENDED);
         if (boxRestarts) {
             cluster.restartGateway();
