@@ -100,7 +100,8 @@ class LogRepairTest {
     }
 
     @Property
-    void lastEntryThatHasGoneBadIsALossEvenIfItsChecksumEndsInZero(@ForAll boolean isOfAnEarlierRelease) throws IOException {
+    void lastEntryThatHasGoneBadIsALossEvenIfItsChecksumEndsInZero(@ForAll boolean isOfAnEarlierRelease)
+            throws IOException {
         unmarkIf(isOfAnEarlierRelease);
         Path open = dir.resolve("log_inprogress_21");
         byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);

@@ -91,7 +91,13 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, false", "true, true, false", "false, false, false", "false, true, false", "false, true, true"})
+    @CsvSource({
+        "true, false, false",
+        "true, true, false",
+        "false, false, false",
+        "false, true, false",
+        "false, true, true"
+    })
     void aPlayerKeepsItsNumbersAtAnEndWhenTheNextProgrammeBegins(
             boolean sawTheEnd, boolean anotherTunesIn, boolean boxRestarts) throws Exception {
         goOnAir();
@@ -129,7 +135,8 @@ class ChannelPlayerTest extends ChannelStage {
         pass(10_000);
         replaceWith("c");
 
-        assertThat(cluster.text(rung)).containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n", "ENDLIST");
+        assertThat(cluster.text(rung))
+                .containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n", "ENDLIST");
     }
 
     @ParameterizedTest

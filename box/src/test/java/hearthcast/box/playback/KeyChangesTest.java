@@ -121,10 +121,13 @@ class KeyChangesTest extends PackageStage {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"session/123e4567-e89b-12d3-a456-42661417400N/k1", "aN%2BZq%3D/k1", "k?id=N", "170000000N/k"})
+    @ValueSource(
+            strings = {"session/123e4567-e89b-12d3-a456-42661417400N/k1", "aN%2BZq%3D/k1", "k?id=N", "170000000N/k"})
     void anUnchangedPackageCanBePublishedWhateverItsKeysUrlBecomes(String key) throws Exception {
         cdn.script = ask -> ok(
-                ask.name().equals("a.ts") ? media("a.ts") : keyed(key.replace("N", "" + lists.incrementAndGet()), "a.ts"),
+                ask.name().equals("a.ts")
+                        ? media("a.ts")
+                        : keyed(key.replace("N", "" + lists.incrementAndGet()), "a.ts"),
                 "ETag: same");
 
         assertOnlyEverPlays(media("a.ts"));
@@ -132,8 +135,9 @@ class KeyChangesTest extends PackageStage {
 
     @Test
     void soCanOneWhoseETagIsOtherInEveryAnswerToo() throws Exception {
-        cdn.script = ask ->
-                ok(ask.name().equals("a.ts") ? media("a.ts") : keyed("" + lists, "a.ts"), "ETag: " + lists.incrementAndGet());
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts") ? media("a.ts") : keyed("" + lists, "a.ts"),
+                "ETag: " + lists.incrementAndGet());
 
         assertOnlyEverPlays(media("a.ts"));
     }

@@ -1,7 +1,7 @@
 package hearthcast.core.ledger;
 
-import static hearthcast.core.ledger.LedgerWorld.ofRun;
 import static hearthcast.core.ledger.LedgerWorld.SECOND;
+import static hearthcast.core.ledger.LedgerWorld.ofRun;
 import static hearthcast.core.ledger.LedgerWorld.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,5 @@
 package hearthcast.lab.cli;
 
-import hearthcast.lab.drill.HostedControl;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.common.process.FolderLock;
 import hearthcast.daemon.cli.Options;
@@ -8,6 +7,7 @@ import hearthcast.lab.check.Checker;
 import hearthcast.lab.drill.Drill;
 import hearthcast.lab.drill.DrillFailed;
 import hearthcast.lab.drill.DrillRequest;
+import hearthcast.lab.drill.HostedControl;
 import hearthcast.lab.drill.HostedServer;
 import hearthcast.lab.fleet.Fleet;
 import hearthcast.lab.record.RecordContents;
@@ -161,7 +161,8 @@ final class DrillCommands {
 
         @Override
         public Integer call() throws IOException {
-            HostedControl.run(Rig.open(out), index, raftPeers.stream().map(Hosts::parse).toList());
+            HostedControl.run(
+                    Rig.open(out), index, raftPeers.stream().map(Hosts::parse).toList());
             return 0;
         }
     }

@@ -1,7 +1,7 @@
 package hearthcast.lab.drill;
 
-import hearthcast.lab.rig.Rig;
 import hearthcast.client.cluster.Server;
+import hearthcast.lab.rig.Rig;
 import hearthcast.server.control.ControlServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;

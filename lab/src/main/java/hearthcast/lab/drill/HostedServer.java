@@ -1,7 +1,5 @@
 package hearthcast.lab.drill;
 
-import hearthcast.lab.scenario.Scenario;
-import java.util.function.LongConsumer;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -14,6 +12,7 @@ import hearthcast.lab.rig.DriftingEnv;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
+import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
@@ -31,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,9 @@ public final class HostedServer implements Wiring {
     }
 
     private LongConsumer placementMeter() {
-        int schedulers = world.scenario().regions().stream().mapToInt(Scenario.Area::schedulers).sum();
+        int schedulers = world.scenario().regions().stream()
+                .mapToInt(Scenario.Area::schedulers)
+                .sum();
         PlacementEgress placement = new PlacementEgress(world.scenario().capBytesPerS(), schedulers);
         SideEgress egress = new SideEgress(rig, recorder("-placement"));
         return bytes -> egress.beforeSending(placement.covered(rig.nowUs(), bytes));

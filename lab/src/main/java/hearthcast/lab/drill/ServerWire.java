@@ -1,6 +1,5 @@
 package hearthcast.lab.drill;
 
-import java.util.function.LongConsumer;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -16,6 +15,7 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.Sender;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package hearthcast.server.control;
 
-import java.util.function.LongConsumer;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,7 +90,12 @@ public final class ControlServer implements AutoCloseable {
     private long mayStepDownAtNs = System.nanoTime();
 
     private ControlServer(
-            Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
+            Resources resources,
+            ClusterDir cluster,
+            Server me,
+            Path dataDir,
+            List<InetSocketAddress> peers,
+            LongConsumer meter)
             throws IOException {
         this.resources = resources;
         founding = new Command.Found(
@@ -124,7 +129,8 @@ public final class ControlServer implements AutoCloseable {
      *
      * @param meter is told of all bytes of the directory before they go to homes
      */
-    public static ControlServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
+    public static ControlServer start(
+            ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
             throws IOException {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
         ControlServer server =

@@ -1,6 +1,5 @@
 package hearthcast.server.directory;
 
-import java.util.function.LongConsumer;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.TrustStore;
@@ -25,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
