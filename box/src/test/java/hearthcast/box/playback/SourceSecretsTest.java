@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No token of the publisher's, and no key that it guards, reaches a home unless the operator says so. */
 class SourceSecretsTest extends PackageStage {
@@ -428,6 +429,30 @@ class SourceSecretsTest extends PackageStage {
         publish(new Edition(input("/top.m3u8?" + query, Keys.OPEN_FILES, flag == null ? Set.of() : Set.of(flag))));
 
         assertThat(whatHomesGet()).contains("GROUP-ID=\"audio\"");
+    }
+
+    @Test
+    void norDoesALongOneWithoutWhichTheSourceHidesItsFiles() throws Exception {
+        publishBehind404("k7Qw2ZxP9mVb4TnR");
+
+        assertThat(whatHomesGet()).contains("ad-french").doesNotContain("k7Qw2ZxP9mVb4TnR");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like an id that chooses the file", withExceptions = AssertionError.class)
+    void norDoesAShortOneWithoutWhichTheSourceHidesItsFiles() throws Exception {
+        publishBehind404("sesame");
+
+        assertThat(whatHomesGet()).doesNotContain("sesame");
+    }
+
+    private void publishBehind404(String token) throws Exception {
+        serve(playlist(
+                "#EXT-X-DATERANGE:ID=\"ad-" + token + "\"\n#EXT-X-DATERANGE:ID=\"ad-french\"\n",
+                "a.ts?lang=french&s=" + token));
+        var open = cdn.script;
+        cdn.script = ask -> ask.name().equals("v.m3u8") || ask.query().contains(token) ? open.apply(ask) : status(404);
+        publish(new Edition(input("/v.m3u8")));
     }
 
     @Test

@@ -68,7 +68,7 @@ final class SourceTokens {
     /** Within a cookie, an Authorization header or a CDN's token. */
     private static final Pattern PAIR = Pattern.compile("([\\w.-]++)=\"?([^\\s\";,&~=][^\\s\";,&~]*+)");
 
-    /** A folder's name with more numbers in it than people put there. */
+    /** A name with more numbers in it than people put there. */
     private static final Pattern RANDOM = Pattern.compile("(?=.{16})(?:.*?\\d\\p{Alpha}){4}");
 
     private static final Pattern PIECE = Pattern.compile("[^\\s\"<>]++");
@@ -118,6 +118,10 @@ final class SourceTokens {
 
     static boolean isTime(String value) {
         return TIME.matcher(value).matches();
+    }
+
+    static boolean looksRandom(String value) {
+        return RANDOM.matcher(value).lookingAt();
     }
 
     static boolean isPlain(Header header) {
@@ -188,7 +192,7 @@ final class SourceTokens {
             addPairs(step, isGiven);
         }
         Stream.of(Locator.folderOf(url.getRawPath()).split("/"))
-                .filter(step -> isGiven && isPrivate && RANDOM.matcher(step).lookingAt())
+                .filter(step -> isGiven && isPrivate && looksRandom(step))
                 .forEach(folders::add);
     }
 
