@@ -53,8 +53,8 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K27, half replaced before `publish` began | Impossible in general | Every answer is that of a package at rest that was spliced from two encodes, which is legal. The title has what the source gives its own players. [Entry](changing-sources.md) |
 | K27, only a key's URL differs, under `--source-varies` | Impossible | A key that cannot be read cannot be compared. Without the flag it is refused: `SourceBytesTest.aPackageThatIsEncryptedAnewAfterItsPlaylistWasReadIsRefused` |
 | K28, Latin-1, compressed, or a live rendition's first | Fixed | `FormatsTest.norIsAnyOtherAnswerThatIsNotWhatThePlaylistDeclares`, `MessagesTest`. [Entry](bugs/message_looks_like_ciphertext.md) |
-| K28, valid in its role; like ciphertext, with a segment's size; binary, as a key of sample encryption | Impossible | A sound source may send the same bytes. The README keeps the second. |
-| K28, local files | Not reached | They are not judged. |
+| K28, valid in its role; like ciphertext, with a segment's size; binary, as a key of sample encryption | Impossible | A sound source may send the same bytes. `MessagesTest.soIsOneOfASizeThatASegmentCanHave` is expected to fail. |
+| K28, local files | Not a bug; nothing was run | A local file has no status to be wrong about. It is the operator's package, and players get its bytes as they would from a web server. |
 | K29, MP4 and low-latency DASH; the next is a later range | Fixed | `GrowingFilesTest`, `LiveFilesTest`. [Entry](bugs/shaka_low_latency_is_cut_short.md) |
 | K29, a file that looks finished and grows later | Impossible | Until it grows it equals a finished one, and any fixed wait can be outlasted. By then the next sequence number is signed and played. `StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` is still expected to fail. |
 | K30 | Not a bug | Each flag vouches for what no reader can tell, and the default is safe: `HttpSourceTest.anAnswerThatMayHaveBrokenOffIsNotTakenForTheFile`, `LiveTimelineTest.norIsItIfTheEncoderKeepsItsInitialisationSegmentAndIsLateWithItsFirst` |
@@ -181,7 +181,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K122, K123 | Not reached | |
 | K124, a detour; other ads, for `publish` | Fixed | [Entry](bugs/passing_trouble_at_source_lasts.md). An origin's renewal of an in-place title with other ads was not reached. |
 | K124, a URL works once | A playlist's: not a bug. A segment's: not reached. | `CdnTest.aPlaylistsUrlMayWorkOnlyOnce` |
-| K124, the first address is down | Open | `SecondAddressTest`, expected to fail. The same entry. |
+| K124, the first address is down | Fixed | `SecondAddressTest`. [Entry](bugs/source_has_only_first_address.md) |
 | K124, key hosts alternate | Impossible, if the key cannot be read | It looks like a new key. By reading, keys that can be read are compared. |
 | K124, a second run of one package | Not reached | The earlier run fails [by design](nonces.md). |
 | K125 | impossible | A released home cannot read a nonce, and leaving that out brings K25 back. |
