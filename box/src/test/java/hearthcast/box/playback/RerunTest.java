@@ -121,6 +121,49 @@ class RerunTest extends ChannelStage {
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRungThatDiedBeforeTheOthersRestartedIsNotTheNextEvent(boolean standby) throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 8; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        encoder.restart("b", 16);
+        for (int segment = 0; segment < 4; segment++) {
+            encode(segment, HIGH);
+        }
+        encoder.end(HIGH);
+        pass(UNTIL_ENDED_MS);
+        running.clear();
+
+        start(encoder, "top.m3u8", standby);
+        pass(3 * UNTIL_ENDED_MS);
+        assertThat(cluster.current("tv").id()).isZero();
+
+        encoder.restart("c", 100);
+        for (int segment = 0; segment < 5; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        assertThat(cluster.text("tv/300.m3u8")).contains("300-4.m4s").doesNotContain("DISCONTINUITY", "ENDLIST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void norIsAStandbysOwnEncoderThatDiedWithoutAnEnd(String manifest) throws Exception {
+        Title recording = record(manifest, 3);
+        ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
+        dead.ladder(HIGH, LOW);
+        dead.segment(0, HIGH, LOW);
+
+        LiveChannel again = start(dead, manifest, true);
+        pass(UNTIL_ENDED_MS);
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+
+        dead.segment(1, HIGH, LOW);
+        pass(UNTIL_ENDED_MS);
+        assertThat(states).containsEntry(again, State.PUBLISHING);
+    }
+
     @Test
     void aRecordingOffersNoRungThatDiedBeforeItsEnd() throws Exception {
         start(encoder, "top.m3u8", false);

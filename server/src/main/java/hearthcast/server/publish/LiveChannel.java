@@ -423,6 +423,7 @@ public final class LiveChannel {
 
     /** The encoder first gets the usual time to return, as with the next event. */
     private void leaveRecording(long nowMs) {
+        tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
         if (stream.isEnding(nowMs)) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
             state = State.ENDED;
@@ -453,7 +454,11 @@ public final class LiveChannel {
             return false;
         }
         readyMs = Math.min(readyMs, nowMs);
-        if (!begun && listed != null && nowMs - readyMs >= START_GRACE_MS) {
+        Listed news = listed;
+        boolean isDue = !begun && news != null && nowMs - readyMs >= START_GRACE_MS;
+        if (isDue && news != null && news.current != null && !lookout.isSeenToRun()) {
+            tellOnce(LiveStart.waitsToReplace(name));
+        } else if (isDue) {
             stream = newStream();
             begun = true;
             sinceMs = nowMs;
