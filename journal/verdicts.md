@@ -153,7 +153,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K94 | Open, as before; no new try | `SearchTest.twoOrdinaryWorldsMeetTheMarks` still fails, as expected. [Earlier tries](bugs/worlds_collapse.md). |
 | K95 | Fixed behind short queues; open behind one of 2 s | [The entry](bugs/sudden_squeeze_refuses_all.md) |
 | K96, K97 | Not reached | |
-| K98, K131 | open | The fix was [undone](bugs/thin_line_fetches_twice.md). Three of `SmallSharesTest` are expected to fail; [the entry](bugs/home_keeps_to_one_origin.md) |
+| K98, K131 | Fixed | [The entry](bugs/home_keeps_to_one_origin.md) |
 | K99 | Open, as before; no new try | Seed 910533 still fails, as [no cache holds a run](bugs/top_rung_returns_late.md). 910719 and 930772 pass, the second perhaps by chance. |
 | K100, K101, K102 | Not reached | |
 | K103 | Fixed | [The entry](bugs/live_advice_ignores_free_cap.md) |
