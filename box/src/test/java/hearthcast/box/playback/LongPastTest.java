@@ -52,6 +52,47 @@ class LongPastTest extends ChannelStage {
         assertThat(cluster.text("tv/s40.ts")).endsWith("s40.ts");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void segmentsThatOnlyAQueryTellsApartKeepUrisOfTheirOwn(boolean isReplaced, boolean standby) throws Exception {
+        chooseByQuery(-1);
+        beginToRead();
+        List<String> promised = uris();
+
+        assertThat(promised).hasSize(made).doesNotHaveDuplicates();
+        assertThat(cluster.get("tv/" + promised.get(40)).statusCode()).isEqualTo(503);
+        if (isReplaced) {
+            replacePublisher(standby);
+        }
+        grow(10);
+        assertThat(uris()).startsWith(promised.toArray(String[]::new));
+        for (int n = 0; n < promised.size(); n++) {
+            assertThat(cluster.text("tv/" + promised.get(n))).endsWith("n=" + n);
+        }
+    }
+
+    @Test
+    void soDoesAGapAmongThem() throws Exception {
+        made = 5;
+        chooseByQuery(7);
+        replacePublisher(false);
+        grow(8);
+
+        assertThat(text("v.m3u8")).contains("#EXT-X-GAP\n" + uris().get(7) + "\n");
+        assertThat(cluster.get("tv/" + uris().get(7)).statusCode()).isEqualTo(404);
+    }
+
+    private void chooseByQuery(int missing) {
+        var named = cdn.script;
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? Cdn.ok(named.apply(ask).body().replaceAll("s([0-9]+)\\.ts", "s.ts?n=$1"))
+                : ask.query().equals("n=" + missing) ? Cdn.status(404) : Cdn.ok(Cdn.media(ask.query()));
+    }
+
+    private List<String> uris() throws Exception {
+        return text("v.m3u8").lines().filter(line -> !line.startsWith("#")).toList();
+    }
+
     @Test
     void whoeverStartsOverNeedNotWaitForTheRest() throws Exception {
         made = 1000;
