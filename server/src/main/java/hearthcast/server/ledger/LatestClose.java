@@ -83,20 +83,6 @@ final class LatestClose {
         return new Ancestry(groups.get(group).forks(), receipts[0]);
     }
 
-    /** What it left to the next period. */
-    List<Earned> open(int group) {
-        List<Earned> open = new ArrayList<>();
-        forEachChunk(
-                group,
-                chunk -> IntStream.range(0, chunk.size())
-                        .mapToObj(record -> new Account(chunk, record))
-                        .filter(Account::isAccount)
-                        .map(account -> account.in(periods(group).open()))
-                        .filter(earned -> earned.receipts() > 0)
-                        .forEach(open::add));
-        return open;
-    }
-
     void forEachChunk(int group, ChunkSource.Use chunks) {
         Archive.BACKUP.read(file, group, entry -> {
             AccountsFormat.Reader reader = new AccountsFormat.Reader(entry);

@@ -164,17 +164,6 @@ public final class LedgerClient implements AutoCloseable {
         }
     }
 
-    /** What a restored group holds open from before its restore. */
-    List<Earned> openAtRestore(int group) throws IOException {
-        Path scratch = Files.createTempFile("hearthcast-accounts-", null);
-        try (InputStream in = new BufferedInputStream(
-                Files.newInputStream(groups.get(group).download(LedgerRoutes.BACKUP, scratch)))) {
-            return new AccountsFormat.Reader(in).preamble().doubt().open();
-        } finally {
-            Files.delete(scratch);
-        }
-    }
-
     Archive.Source payout(String name, List<Integer> from) {
         return scratch -> download(LedgerRoutes.EXPORT + "?period=" + name, from, scratch);
     }

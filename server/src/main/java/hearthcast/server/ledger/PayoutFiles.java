@@ -134,23 +134,10 @@ final class PayoutFiles {
                 : Optional.empty();
     }
 
-    boolean holds(String name, int group) {
+    private boolean holds(String name, int group) {
         return has(name)
                 && Archive.PAYOUT.isStamped(cluster, file(name))
                 && Archive.PAYOUT.verify(file(name)).contains(group);
-    }
-
-    /** Whether these periods, which it {@link #holds}, together credited each box with at least so much. */
-    boolean cover(List<String> names, int group, List<Earned> credit) {
-        Long2LongHashMap paid = new Long2LongHashMap(-1);
-        for (String name : names) {
-            Archive.PAYOUT.read(file(name), group, entry -> {
-                BalanceStream.read(
-                        entry, (row, _) -> paid.put(row.box(), paid.getOrDefault(row.box(), 0) + row.bytes()));
-                return group;
-            });
-        }
-        return credit.stream().allMatch(earned -> earned.bytes() <= paid.getOrDefault(earned.box(), 0));
     }
 
     void requireWritable() throws IOException {
