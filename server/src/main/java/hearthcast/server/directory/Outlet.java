@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import hearthcast.transport.net.KernelClock;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.daemon.admin.AdminReply;
@@ -95,7 +96,7 @@ final class Outlet {
 
     /** {@code meter} is told of all bytes before they are sent, by one thread at a time. */
     Outlet(LongConsumer meter) {
-        this(() -> TimeUnit.NANOSECONDS.toMicros(System.nanoTime()), meter);
+        this(KernelClock::unslewedUs, meter);
     }
 
     /** Bytes count as sent at the clock's last reading before {@code meter} is told of them. */
