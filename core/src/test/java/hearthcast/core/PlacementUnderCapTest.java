@@ -32,13 +32,14 @@ class PlacementUnderCapTest {
         for (int step = 0; step < 200; step++) {
             Ending.request(homes.get(step % homes.size()), Stage.SEGMENT + step / 10);
             stage.runMs(100);
-            room += (SHARE - origin.lessPlacement(SHARE, 1)) / 10;
+            room += (SHARE - origin.lessPlacement(SHARE, 0, 1)) / 10;
         }
         assertThat(room).isPositive().isBetween(onTheWire, 4 * onTheWire);
-        assertThat(origin.lessPlacement(100, 1)).isEqualTo(50);
+        assertThat(origin.lessPlacement(100, 0, 1)).isEqualTo(50);
 
         shards.forEach(stage::stop);
         stage.runMs(2_000);
-        assertThat(origin.lessPlacement(SHARE, 1)).isEqualTo(SHARE);
+        assertThat(origin.lessPlacement(SHARE, 0, 1)).isEqualTo(SHARE);
+        assertThat(origin.lessPlacement(SHARE, 300, 1)).isEqualTo(SHARE - 300);
     }
 }

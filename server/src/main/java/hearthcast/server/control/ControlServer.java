@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import java.util.concurrent.atomic.LongAdder;
+import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -63,6 +65,9 @@ public final class ControlServer implements AutoCloseable {
     private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
+    /** With the headers of all its packets, this comes to about 1,600. A replaced certificate adds to that. */
+    private static final int HANDSHAKE_BYTES = 2_200;
+
     /** One turn of a background thread. It is tried again after an {@link IOException}. */
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -71,6 +76,7 @@ public final class ControlServer implements AutoCloseable {
     private final Semaphore changes = new Semaphore(0);
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final LongAdder unpacedBytes = new LongAdder();
     private final Resources resources;
     private final Command.Found founding;
     private final ClusterDir cluster;
@@ -108,13 +114,14 @@ public final class ControlServer implements AutoCloseable {
         admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
-        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null));
+        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, () -> unpacedBytes.add(HANDSHAKE_BYTES)));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
+        resources.add(ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
         recall = resources.add(new Recall(cluster, log));
@@ -192,7 +199,7 @@ public final class ControlServer implements AutoCloseable {
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings()).serve(homes, admin.metrics());
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), unpacedBytes).serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }

@@ -1,5 +1,6 @@
 package hearthcast.server.ledger;
 
+import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -106,7 +107,8 @@ public final class LedgerServer implements AutoCloseable {
         listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         AdminClient client = own(AdminClient.server(cluster));
-        KeyCensus census = new KeyCensus(directory, client);
+        own(ReplicaEgress.start(client, directory::listing, metrics::sentBytes));
+KeyCensus census = new KeyCensus(directory, client);
         ReplicaLog.Relay relay = (leader, entry) -> client.withTimeout(RELAY_TIMEOUT)
                 .send(
                         directory.spec().ledgerGroup(group).get(leader),
