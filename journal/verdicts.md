@@ -17,9 +17,9 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K5, an MPD leaves out what came before its publisher | Not reached | The manual says so. |
 | K6, zeroed sectors | fixed | `LostDiskTest.twoLogsWhoseLastAcknowledgedEntryIsZeroedWaitForTheOperator`; [entry](bugs/zeroed_sectors_lose_credit.md) |
 | K6, two old disks | impossible | No disk has the commit, so all three are as in a history without it. If the third has it, it is kept: `LostDiskTest.twoOldDisksTakeWhatTheThirdKept`. |
-| K7 | impossible | With every copy gone the ledger has nothing to go on. Boxes could keep answered receipts, which is a feature. `recover` and `--accept-loss` are the operator's word, and without it the group waits: `LostDiskTest.twoLostDisksWaitForTheOperator`. |
-| K8, with the period's file | fixed | `LedgerRestoreTest.aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked`, also for a file of 0.5.0 whose rows are too small; [entry](bugs/true_word_writes_off_credit.md) |
-| K8, with no file, or one of 0.5.0 that pays enough | impossible | Two histories leave the same evidence, and paying is right in one and pays twice in the other; same entry |
+| K7 | outside promise 4's assumption | With every copy gone the ledger has nothing to go on. Boxes could keep answered receipts, which is a feature. `recover` and `--accept-loss` are the operator's word, and without it the group waits: `LostDiskTest.twoLostDisksWaitForTheOperator`. |
+| K8, with the period's file | fixed | `LedgerRestoreTest.aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked`; [entry](bugs/true_word_writes_off_credit.md) |
+| K8, with no file, or one of 0.5.0 | fixed by refusal | `LedgerRestoreTest.openCreditThatNoFileShowsToBePaidIsNotWrittenOffUnasked`; [entry](bugs/unproven_period_writes_off_credit.md) |
 | K9 | fixed | `ReshapeTest.aGroupThatARestoredControlLacksIsFoundedOnlyOnTheOperatorsWord`; [entry](bugs/lost_group_starts_blank.md). `ledger restore` itself still starts such a group empty if it sees all three folders empty, and says so. |
 | K10 | impossible | Those folders and backups name no cluster, so only the operator can say whose they are. Later ones do: `MigrationTest.aBackupIsConvertedOnlyInItsOwnClusterAndOneThatNamesNoneOnlyAtTheOperatorsWord`. |
 | K11 | fixed | `ClonesTest.eachProvedLeaseIsPaidOnceThroughForksRollbacksAndRestoresOfTheLedger`. A bound of 64 recent starts remains, and [some bound must](recent-starts.md). |
@@ -27,14 +27,14 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K13 | fixed | A lower start is credited too. The same test rolls disks back while batches are up to 20 s late. |
 | K14, K140's totals | fixed | `ClonesTest.theRestOfATotalThatACopyHasClaimedInPartIsPaidLeaseByLease`, and [after a restore](bugs/adopted_close_takes_whole_total.md), with what that leaves |
 | K15, a late key | fixed | `KeyCensusTest`; [entry](bugs/late_key_expires_receipts.md) |
-| K15, a stolen key; over 4,096 blind starts | impossible | The thief's receipts equal honest ones. And a bounded memory must either expire a forgotten start or pay it twice. |
+| K15, a stolen key; over 64 later starts, or 4,096 blind ones | impossible | The thief's receipts equal honest ones. A bounded memory must forget a start, though the bound is a choice, and then either expires its receipts or pays replays. Letting them wait would pay nothing, since the memory never returns, and would hold up the box's later ones. `ClonesTest.aReceiptIsPaidBehindAnyNumberOfLaterStarts` is expected to fail. |
 | K15, two short windows | fixed | `RunCreditTest.twoShortSpellsWithoutAKeyDoNotAddUpToItsLoss`; [entry](bugs/two_spells_expire_a_key.md) |
 | K16, a passing read error | fixed | `ClonesTest.receiptsOfABlindStartOutlastManyStartsThatCannotReadThem`; [entry](bugs/unreadable_blind_receipts_expire.md) |
 | K16, a lost block, a crash before any write, a lost key | impossible | The only proof, or the only key that can claim it, is gone. Paying without them pays for anything. |
 | K17, an overtaken proof | fixed | `RunCreditTest.aProofLongAfterItsRunEndedIsCreditedAndARepeatIsNotSent`; [entry](bugs/paused_box_forgets_its_total.md). One whose grant the ledger has forgotten is still dropped. |
 | K17, over 30 s late; one router or /64 | impossible | [Some limit on a proof must remain](bugs/late_proof_earns_nothing.md). Two homes behind one router look just like [one that pays itself](farming.md). |
 | K18, titles and fallbacks | fixed | `RecallTest.whatWasPublishedUnpublishedOrRankedSinceTheBackupStaysSo`; [entry](bugs/restore_undoes_catalogue.md) |
-| K18, every disk lost | impossible | No server has a copy of the later changes. |
+| K18, every disk lost | outside the promises' assumptions | No server has a copy of the later changes. |
 | K19, emptied servers | fixed | `RecallTest.emptiedServersAreNoWitnessesAndABlindRestoreTakesNoTitleWithoutANonce`; [entry](bugs/emptied_servers_count_as_informed.md) |
 | K19, two purges | not reached | By reading, the note goes only once a purge is in force on every server. |
 | K20, no pass after a new directory key | fixed | `ReturnPassesTest`; [entry](bugs/off_through_two_rotations_loses_id.md) |
@@ -42,7 +42,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K20, revoked through a retirement | not reached | By reading, it returns with its pass, as a home that was off does. |
 | K21, a passing read error | fixed | `AllowanceTest.aCountThatCouldNotBeReadIsTakenBackAtALaterStart`, `DiskCacheTest.aListThatCannotBeReadCostsNoSegment`; [entry](bugs/passing_read_error_costs_month.md) |
 | K21, a box of 3c44df0 | impossible | It has lent and stored no count. Any guess below the limit may pass the limit. |
-| K22 | Impossible | A paused player sends nothing, and so cannot be told from one that has left. Any bound on keeping a replaced edition fails a longer pause, and none fills the disks. [Entry](bugs/paused_viewer_loses_edition.md) |
+| K22 | A choice | A paused player sends nothing, and so cannot be told from one that has left. Any bound in time fails a longer pause. Keeping each name's last replaced edition would not, but can double the disks. [Entry](bugs/paused_viewer_loses_edition.md) |
 | K23, a mount point or link | fixed | `RecallTest.aReplicasFolderThatLeadsToAnotherDiskIsRestoredThere`; [entry](bugs/restore_over_mount_point.md) |
 | K23, power cuts of boxes and origins; Ratis after its close | not reached | |
 | K24 | impossible | Without the close's backup nothing records which leases it paid. The group closes nothing until the operator accepts that: `ReconcilerTest.noPeriodClosesOnAWordAloneUntilReplaysAreAccepted`; [entry](bugs/known_replay_paid_twice.md). After a million receipts it [refuses the name](bugs/backup_ends_doubt_too_soon.md). |
@@ -122,7 +122,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K69, an MPD's clock differs | Fixed, if the MPD names its clock | `MpdTimeTest.segmentsAreCountedByTheClockThatTheSourceNames`; [entry](bugs/source_clock_is_ignored.md) |
 | K70; K71, a silent server | impossible | The silent may know of a revocation, a key or a lower cap, or hold the share. So going on takes the operator's word: `control waive`, `control resume` or `apply --stopped`. |
 | K71, every server on new hosts | not a bug | In one run of real processes, control resumed by itself. |
-| K72 | reproduced, not fixed | At a load of 550 on 32 cores, new groups in two of three runs of `LostDiskTest` went through 9 to 14 terms in 60 s, and committed nothing. The election timeout does not grow after a failed term. |
+| K72 | fixed | `ElectionTimeoutTest`; [entry](bugs/slow_votes_elect_nobody.md) |
 | K73 | Not reached | |
 | K74, servers' messages | open | `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`; [entry](bugs/servers_nonsense_stops_homes.md) |
 | K75 | Fixed for two slow stores | `ReadSharesTest`. Several more, one after another, can still take every search until their first reads end. [Entry](bugs/two_slow_stores_stop_third.md) |
@@ -140,11 +140,11 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K82 | Fixed | `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`. [Entry](bugs/first_fetch_is_late.md) |
 | K83 | Fixed where the network thread was busy; otherwise not cleared | The same test. At a load of over 400, 22 of 283 fetches of 10 to 70 ms ended late, by 4.5 ms at most. Two were later than a sleeping thread beside them was held up. |
 | K84, K129, credit, and a blind clone | fixed | K11's test, and [entry](bugs/blind_clone_never_stands_back.md) |
-| K84, K129, slots until both are heard | impossible | [Each sees what a lone box sees](several-starts.md#left), unless all lending waits for the ledger. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. |
-| K85, K133 | placement: fixed; enrolment and receipts: open, no fix tried; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and `enrolment_passes_cap` as a known issue. The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
+| K84, K129, slots until both are heard | the first time: impossible; each hour after: open, no fix tried | [Each sees what a lone box sees](several-starts.md#left), unless all lending waits for the ledger. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. |
+| K85, K133 | placement, enrolment and receipts: fixed; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and [`DuesTest`](bugs/enrolment_passes_cap.md). The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
 | K86, K136 | impossible for the cap; verifying was not tried | The fallback is for homes that may reach no server, and those cannot share a budget. It is off by default. Verifying needs a proxy in place of the redirect. |
 | K87 | a removed scheduler: open; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible; replaced witnesses: not reached | `DirectoryShareTest.aSchedulerThatIsRemovedWhileCutOffStillCounts` is expected to fail. No fix was built: a lease would cut every cut-off site's look-ups to 4 KB/s. For the three, see K134. |
-| K88 | impossible | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
+| K88 | impossible for a cap of 0, and for 0.4.0; a choice between 0 and 0.09 Mbps | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
 | K89 | fixed, but no machine was suspended | `LeasedCapTest.aShareStaysPutWhileMostOfControl...` and `MovingShareTest` catch [the planted faults](planted-faults.md) |
 | K90 | impossible | A refusal is bytes too, so callers without limit cannot all get one under a cap. The connection is closed within 1.5 s, and the home tries another server. |
 | K91 | One cause fixed; still open | `CatchUpOutageTest`. On real processes the fallback was withdrawn 1 s after `set` returned, and still took one request. [Entry](bugs/fallback_is_offered_in_a_shortage.md) |
@@ -215,7 +215,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | A server that restarts cannot pass a waiver on | left | A witness must not forget what it once said, and one that has only a peer's word may have. `control waive` can be repeated. |
 | A middle admin token | fixed | [Entry](bugs/second_admin_token_is_forgotten.md) |
 | The root of exFAT | fixed | [Entry](bugs/exfat_root_looks_copied.md) |
-| Slewed clocks | not fixed | The manual now names chrony's setting. Reading `CLOCK_MONOTONIC_RAW` in `Loop` was not tried. |
+| Slewed clocks | fixed for the cap | `SlewedClockTest`; [entry](bugs/slewed_clock_passes_cap.md). Promise 3 keeps the assumption that it always had. |
 | ChannelFrozen and NoOrigin | fixed | [Entry](bugs/two_alerts_stay_silent.md) |
 | Watchers are not authenticated | fixed | [Entry](bugs/strangers_hold_up_commands.md) |
 | The gateway tester's lead | Verdict |
