@@ -103,8 +103,8 @@ final class Appender extends LogAppenderBase {
                 long askedNs = System.nanoTime();
                 if (pulse.append(empty).getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
                     getFollower().updateLastRpcResponseTime();
-session.onFollowerHeard();
-session.onAnswer(askedNs);
+                    session.onFollowerHeard();
+                    session.onAnswer(askedNs);
                 }
             } catch (IOException | RuntimeException e) {
                 LOG.trace("{}: {}", this, e.toString());

@@ -1,13 +1,13 @@
 package hearthcast.raft;
 
-import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
-import org.apache.ratis.conf.RaftProperties;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.TimeDuration;
 
 /**
@@ -20,13 +20,13 @@ final class ElectionTimeout implements DivisionProperties {
 
     private final DivisionProperties usual;
     private final RaftProperties settings;
- private final LongSupplier clockNs;
+    private final LongSupplier clockNs;
     private int doublings;
     private long raisedNs;
     private long neededNs;
 
     ElectionTimeout(DivisionProperties usual, RaftProperties settings, LongSupplier clockNs) {
- this.settings = settings;
+        this.settings = settings;
         this.usual = usual;
         this.clockNs = clockNs;
         raisedNs = clockNs.getAsLong();
@@ -35,7 +35,8 @@ final class ElectionTimeout implements DivisionProperties {
 
     /** Call before the server starts. Ratis asks for its timeouts at each use, but has no setting that changes them. */
     static ElectionTimeout installIn(RaftServer.Division division) {
-        ElectionTimeout timeout = new ElectionTimeout(division.properties(), division.getRaftServer().getProperties(), System::nanoTime);
+        ElectionTimeout timeout = new ElectionTimeout(
+                division.properties(), division.getRaftServer().getProperties(), System::nanoTime);
         try {
             Field field = division.getClass().getDeclaredField("divisionProperties");
             field.setAccessible(true);

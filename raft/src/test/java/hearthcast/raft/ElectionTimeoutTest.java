@@ -1,23 +1,29 @@
 package hearthcast.raft;
 
-import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.util.TimeDuration;
-import org.apache.ratis.server.DivisionProperties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ElectionTimeoutTest {
-    private record Usual(TimeDuration minRpcTimeout, TimeDuration maxRpcTimeout, TimeDuration rpcSleepTime, TimeDuration rpcSlownessTimeout) implements DivisionProperties {}
+    private record Usual(
+            TimeDuration minRpcTimeout,
+            TimeDuration maxRpcTimeout,
+            TimeDuration rpcSleepTime,
+            TimeDuration rpcSlownessTimeout)
+            implements DivisionProperties {}
 
     private long nowNs;
 
     @Test
     void onePauseDoublesItOnceAndOnlyForAWhile() {
         TimeDuration second = TimeDuration.ONE_SECOND;
-        ElectionTimeout timeout = new ElectionTimeout(new Usual(second, second, second, second), new RaftProperties(), () -> nowNs);
+        ElectionTimeout timeout =
+                new ElectionTimeout(new Usual(second, second, second, second), new RaftProperties(), () -> nowNs);
         nowNs = 9_000_000_000L;
         timeout.onAnswer(0);
         timeout.onAnswer(1);

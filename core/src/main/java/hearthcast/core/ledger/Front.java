@@ -1,7 +1,5 @@
 package hearthcast.core.ledger;
 
-import org.agrona.sbe.MessageEncoderFlyweight;
-import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -18,12 +16,14 @@ import hearthcast.protocol.message.SubmitDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Outbound;
+import hearthcast.protocol.wire.ServerLink;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**

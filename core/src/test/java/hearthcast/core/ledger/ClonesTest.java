@@ -211,7 +211,8 @@ class ClonesTest {
             apply(accounts, claim(1_000 * start, 0, Run.number(0, 0), Receipt.OF_RUN));
         }
 
-        assertThat(apply(accounts, claim(1_000, 0, Run.number(0, 1), Receipt.OF_RUN))).isNotEqualTo(Outcome.TOO_OLD);
+        assertThat(apply(accounts, claim(1_000, 0, Run.number(0, 1), Receipt.OF_RUN)))
+                .isNotEqualTo(Outcome.TOO_OLD);
     }
 
     @Test

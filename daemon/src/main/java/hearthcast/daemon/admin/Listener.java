@@ -103,13 +103,14 @@ public final class Listener implements AutoCloseable {
         return tls(address, tls, operator, () -> {});
     }
 
-    public static Listener tls(InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator, Runnable onHandshake)
+    public static Listener tls(
+            InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator, Runnable onHandshake)
             throws IOException {
         HttpsServer server = HttpsServer.create();
         server.setHttpsConfigurator(new HttpsConfigurator(tls.contextForAnyCaller()) {
             @Override
             public void configure(HttpsParameters connection) {
-onHandshake.run();
+                onHandshake.run();
                 SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
                 parameters.setProtocols(new String[] {"TLSv1.3"});
                 parameters.setWantClientAuth(true);

@@ -1,16 +1,16 @@
 package hearthcast.lab.cluster;
 
-import java.nio.file.Files;
-import hearthcast.client.admin.ServerSurvey;
-import hearthcast.client.enrolment.Enrolment;
-import hearthcast.client.admin.AdminClient;
-import hearthcast.server.origin.OriginProcess;
-import hearthcast.client.cluster.Server;
-import hearthcast.server.control.TestCluster;
-import hearthcast.server.bootstrap.NewCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.enrolment.Enrolment;
+import hearthcast.server.bootstrap.NewCluster;
+import hearthcast.server.control.TestCluster;
+import hearthcast.server.origin.OriginProcess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 class DuesTest extends LedgerStories {
     @Test
     void anOriginLeavesRoomForReceiptsAndEnrolment() throws Exception {
-        start(NewCluster.init(dir.resolve("cluster"), TestCluster.builder().origins(1).capBytesPerS(100_000).build()));
+        start(NewCluster.init(
+                dir.resolve("cluster"),
+                TestCluster.builder().origins(1).capBytesPerS(100_000).build()));
         Server origin = cluster.spec().origins().getFirst();
         try (var _ = OriginProcess.start(cluster, origin, cluster.dataDir(origin), OriginProcess.Hooks.NONE);
                 AdminClient admin = AdminClient.operator(cluster)) {

@@ -81,7 +81,7 @@ class LedgerRestoreTest extends LedgerStories {
         Files.delete(cluster.payoutsDir().resolve("latest.backup"));
         if (isOf050) {
             cutAfterItsRow(cluster.payoutsDir().resolve("2027-01.zip"));
-            }
+        }
         restoreOnEachHost(tuesday);
 
         assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
@@ -115,7 +115,8 @@ class LedgerRestoreTest extends LedgerStories {
             }
         }
 
-        assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays")).contains("--accept-loss");
+        assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
+                .contains("--accept-loss");
         assertThat(refusal("close", "2027-02")).contains("ledger reconcile");
     }
 
@@ -165,7 +166,8 @@ class LedgerRestoreTest extends LedgerStories {
             replicas.parallelStream().map(server -> running.get(server.index())).forEach(LedgerServer::close);
             replicas.forEach(server -> running.remove(server.index()));
             replicas.forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
-            startLedger(); ledger("reconcile", "--paid", "2027-01", "--accept-replays", "--accept-loss");
+            startLedger();
+            ledger("reconcile", "--paid", "2027-01", "--accept-replays", "--accept-loss");
         }
         ledger("close", "2027-02");
         assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER);

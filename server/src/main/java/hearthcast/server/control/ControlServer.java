@@ -1,7 +1,5 @@
 package hearthcast.server.control;
 
-import java.util.concurrent.atomic.LongAdder;
-import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -24,6 +22,7 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
+import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.server.directory.Restarts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,14 +114,16 @@ public final class ControlServer implements AutoCloseable {
         admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
-        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, () -> unpacedBytes.add(HANDSHAKE_BYTES)));
+        homes = resources.add(
+                Listener.tls(me.listenAt(me.port()), cluster.tls(), null, () -> unpacedBytes.add(HANDSHAKE_BYTES)));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
-        resources.add(ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
+        resources.add(
+                ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
         recall = resources.add(new Recall(cluster, log));
@@ -199,7 +201,8 @@ public final class ControlServer implements AutoCloseable {
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), unpacedBytes).serve(homes, admin.metrics());
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), unpacedBytes)
+                .serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }

@@ -35,13 +35,13 @@ final class EnrolmentDesk {
     private final IdQueue ids;
     private final ReturnPasses passes;
     private final CurrentSettings settings;
- private final LongAdder sentBytes;
+    private final LongAdder sentBytes;
     private final LongAdder enrolled = new LongAdder();
     private final LongAdder rekeyed = new LongAdder();
     private final LongAdder refused = new LongAdder();
 
     EnrolmentDesk(IdQueue ids, ReturnPasses passes, CurrentSettings settings, LongAdder sentBytes) {
- this.sentBytes = sentBytes;
+        this.sentBytes = sentBytes;
         this.ids = ids;
         this.passes = passes;
         this.settings = settings;
@@ -57,7 +57,7 @@ final class EnrolmentDesk {
 
     private AdminReply enrol(Application application) throws IOException, InterruptedException {
         sentBytes.add(REPLY_BYTES);
-ServerSettings now = settings.get();
+        ServerSettings now = settings.get();
         if (!Sha256.ofToken(application.token()).equals(now.keys().enrolmentTokenHash())) {
             return refuse("the enrolment token is not accepted; get a current join file");
         }
@@ -68,7 +68,7 @@ ServerSettings now = settings.get();
 
     private AdminReply rekey(Papers shown) throws IOException {
         sentBytes.add(REPLY_BYTES);
-AdmissionKeys now = settings.get().keys();
+        AdmissionKeys now = settings.get().keys();
         if (now.revoked().contains(shown.id())) {
             return refuse("this box has been revoked");
         }

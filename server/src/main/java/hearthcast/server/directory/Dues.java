@@ -1,9 +1,9 @@
 package hearthcast.server.directory;
 
 import hearthcast.daemon.admin.Access;
-import hearthcast.transport.net.Loop;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.transport.net.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -22,7 +22,11 @@ public final class Dues {
             add(Math.clamp(request.number("bytes"), 0, Integer.MAX_VALUE), Loop.nowUs());
             return AdminReply.empty();
         });
-        admin.metrics().counter("origin_dues_bytes", "Its part of what replicas sent homes for enrolment and receipts.", this::totalBytes);
+        admin.metrics()
+                .counter(
+                        "origin_dues_bytes",
+                        "Its part of what replicas sent homes for enrolment and receipts.",
+                        this::totalBytes);
     }
 
     /** What the origin has to leave unused now. */

@@ -1,10 +1,10 @@
 package hearthcast.server.directory;
 
-import hearthcast.transport.net.KernelClock;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.protocol.TokenBucket;
+import hearthcast.transport.net.KernelClock;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;

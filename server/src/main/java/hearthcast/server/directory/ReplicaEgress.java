@@ -1,21 +1,21 @@
 package hearthcast.server.directory;
 
 import hearthcast.BadInput;
-import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.ServerSettings;
-import hearthcast.client.directory.Listing;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.ServerSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.Map;
-import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,10 +71,13 @@ public final class ReplicaEgress implements AutoCloseable {
     private void divide(ServerSettings settings) {
         long bytes = sentBytes.getAsLong() - dividedBytes;
         dividedBytes += bytes;
-        long all = settings.cap().shares().stream().mapToLong(CapSplit.Share::granted).sum();
+        long all = settings.cap().shares().stream()
+                .mapToLong(CapSplit.Share::granted)
+                .sum();
         for (Server origin : settings.spec().origins()) {
             double share = (double) settings.cap().shareOf(origin).granted();
-            double owed = untoldBytes.merge(origin.index(), (double) bytes * share / (double) Math.max(1, all), Double::sum);
+            double owed =
+                    untoldBytes.merge(origin.index(), (double) bytes * share / (double) Math.max(1, all), Double::sum);
             if (owed > share * LEAST_PART && beingTold.add(origin.index())) {
                 untoldBytes.remove(origin.index());
                 threads.execute(() -> tell(origin, (long) Math.ceil(owed)));

@@ -5,7 +5,6 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
-import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;

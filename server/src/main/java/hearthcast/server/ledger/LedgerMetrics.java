@@ -1,9 +1,9 @@
 package hearthcast.server.ledger;
 
-import hearthcast.core.ledger.FrontCounter;
 import hearthcast.client.admin.Metrics;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
+import hearthcast.core.ledger.FrontCounter;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class LedgerMetrics {
     private final Metrics metrics;
     private final List<ReplicaLog> logs = new CopyOnWriteArrayList<>();
- private final List<Front> fronts = new CopyOnWriteArrayList<>();
+    private final List<Front> fronts = new CopyOnWriteArrayList<>();
 
     LedgerMetrics(Metrics metrics, SharedAccounts accounts) {
         this.metrics = metrics;
@@ -31,7 +31,9 @@ final class LedgerMetrics {
     }
 
     long sentBytes() {
-        return fronts.stream().mapToLong(front -> front.counters().get(FrontCounter.SENT_BYTES)).sum();
+        return fronts.stream()
+                .mapToLong(front -> front.counters().get(FrontCounter.SENT_BYTES))
+                .sum();
     }
 
     void watch(int number, Front front, ReplicaLog log) {

@@ -1,6 +1,5 @@
 package hearthcast.server.ledger;
 
-import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -13,6 +12,7 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -108,7 +108,7 @@ public final class LedgerServer implements AutoCloseable {
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         AdminClient client = own(AdminClient.server(cluster));
         own(ReplicaEgress.start(client, directory::listing, metrics::sentBytes));
-KeyCensus census = new KeyCensus(directory, client);
+        KeyCensus census = new KeyCensus(directory, client);
         ReplicaLog.Relay relay = (leader, entry) -> client.withTimeout(RELAY_TIMEOUT)
                 .send(
                         directory.spec().ledgerGroup(group).get(leader),

@@ -4,7 +4,6 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Pause;
-import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
 import org.slf4j.LoggerFactory;
 
 /** The closed periods that a cluster folder holds, one file each. They outlast the ledger's memory and its disks. */

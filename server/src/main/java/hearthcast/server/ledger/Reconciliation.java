@@ -1,6 +1,5 @@
 package hearthcast.server.ledger;
 
-import java.util.stream.Stream;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Ancestry;
@@ -18,7 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Tells groups of the periods that were closed after their backups. Credit counts as paid only on the evidence of the
@@ -183,7 +182,9 @@ public final class Reconciliation {
         if (word.acceptsReplays() && !word.acceptsLoss() && (basis.unchecked().isEmpty() || basis.awaitsLeases())) {
             requirePaid(
                     group,
-                    Stream.concat(basis.unchecked().stream(), news.stream()).filter(name -> !proven.contains(name)).toList(),
+                    Stream.concat(basis.unchecked().stream(), news.stream())
+                            .filter(name -> !proven.contains(name))
+                            .toList(),
                     adopts ? latest.history(group) : basis.history());
         }
         Moment ended = lastEnd(group, ours, unproven, hasEvidence ? latest.periods(group) : Periods.NONE);
@@ -210,7 +211,8 @@ public final class Reconciliation {
                 && names.stream()
                         .flatMap(name -> files.ending(name, group).stream())
                         .noneMatch(end -> history.isWithin(end.history()))) {
-            throw new BadInput("nothing shows that " + String.join(" or ", names) + " paid all that ledger group " + group
+            throw new BadInput("nothing shows that " + String.join(" or ", names) + " paid all that ledger group "
+                    + group
                     + " held open, and a period that was closed after the restore of another backup has not: copy "
                     + files.file(names.getLast()) + " and the last close's " + files.backup()
                     + " into place, or if they are lost, run `hearthcast ledger reconcile --paid " + names.getLast()

@@ -1,6 +1,5 @@
 package hearthcast.server.origin;
 
-import hearthcast.server.directory.Dues;
 import com.sun.management.UnixOperatingSystemMXBean;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
@@ -20,6 +19,7 @@ import hearthcast.daemon.LoopWatch;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Dues;
 import hearthcast.server.directory.OriginShare;
 import hearthcast.server.directory.Seat;
 import hearthcast.server.scheduler.Hosted;
@@ -371,8 +371,10 @@ public final class OriginProcess implements AutoCloseable {
                 "origin_granted_bytes_per_second",
                 "The share that its directory gives it.",
                 () -> (double) directory.originCapBytesPerS() / shrink);
-        metrics.gauge("origin_placement_bytes_per_second", "What it leaves of its share for placement, enrolment and receipts.", () ->
-                (double) placementBytesPerS);
+        metrics.gauge(
+                "origin_placement_bytes_per_second",
+                "What it leaves of its share for placement, enrolment and receipts.",
+                () -> (double) placementBytesPerS);
         metrics.counter("origin_egress_bytes", "Bytes sent, with headers, manifests and datagrams.", pacer::paidBytes);
         metrics.gauge(
                 "origin_able_bytes_per_second",

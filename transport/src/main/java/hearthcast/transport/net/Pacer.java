@@ -43,7 +43,7 @@ public final class Pacer {
         this.clock = clock;
         this.limiter = limiter;
         this.meter = meter;
- limiter.empty(KernelClock.unslewedUs());
+        limiter.empty(KernelClock.unslewedUs());
     }
 
     public synchronized void setCap(long bytesPerS) {

@@ -2,18 +2,14 @@ package hearthcast.transport.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static hearthcast.transport.media.TestSegments.segment;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class SlewedClockTest {
-    private static final long KEY = 42;
     private static final int CAP = 100_000;
 
     @Test
@@ -31,15 +27,55 @@ class SlewedClockTest {
                 SlewedClockTest.class.getName());
     }
 
+    /** A debt is never spilled, so a late thread does not hide a fast clock. */
     public static void main(String[] args) throws Exception {
-        AtomicLong firstUs = new AtomicLong();
-        try (OriginRig rig = new OriginRig(true, 1, 1, CAP, _ -> firstUs.compareAndSet(0, KernelClock.unslewedUs()));
-                Socket home = rig.connect()) {
-            rig.segments.put(KEY, segment(KEY, 10 * CAP));
-            home.getOutputStream().write(OriginRig.request(KEY));
+        try (OriginRig rig = OriginRig.atRate(true, CAP)) {
+            Pacer pacer = rig.uploaders.pacer;
+            Flow flow = new IdleFlow(rig.uploaders.uploaders.getFirst().turns);
+            long startUs = KernelClock.unslewedUs();
+            synchronized (pacer) {
+                pacer.onAdded(4 * CAP);
+                while (pacer.take(flow, 1) == 0) {
+                    pacer.remove(flow);
+                    Thread.onSpinWait();
+                }
+            }
+            assertThat(KernelClock.unslewedUs() - startUs).isGreaterThan(4_000_000);
+        }
+    }
 
-            assertThat(home.getInputStream().readNBytes(2 * CAP)).hasSize(2 * CAP);
-            assertThat(KernelClock.unslewedUs() - firstUs.get()).isGreaterThan(2_000_000);
+    private static final class IdleFlow extends Flow {
+        IdleFlow(FlowTurns turns) {
+            super(turns);
+        }
+
+        @Override
+        int level() {
+            return 0;
+        }
+
+        @Override
+        long readyBytes() {
+            return 1;
+        }
+
+        @Override
+        void send(int bytes) {}
+
+        @Override
+        long unsentBytes() {
+            return 0;
+        }
+
+        @Override
+        void onCaughtUp() {}
+
+        @Override
+        void abort() {}
+
+        @Override
+        boolean isOver() {
+            return false;
         }
     }
 
