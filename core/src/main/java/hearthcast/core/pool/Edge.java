@@ -10,6 +10,9 @@ public final class Edge {
     /** Beyond a quarter of a period, for an encoder that is uneven, this allows for relays that are. */
     private static final long SLACK_US = 300_000;
 
+    /** No channel gets this far, and counting on from a higher one could overflow. */
+    private static final int HIGHEST = Integer.MAX_VALUE - (1 << 20);
+
     private final long periodUs;
     private int sequence = -1;
     private long publishedUs;
@@ -40,7 +43,7 @@ public final class Edge {
 
     /** A server says so. */
     public void onPublished(int newest, long atUs) {
-        if (newest >= Math.max(0, sequence)) {
+        if (newest >= Math.max(0, sequence) && newest <= HIGHEST) {
             sequence = newest;
             publishedUs = atUs;
         }
