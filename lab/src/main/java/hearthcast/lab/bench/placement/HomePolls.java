@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.placement;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import hearthcast.client.directory.DirectoryOffer;
@@ -73,7 +74,7 @@ final class HomePolls {
         Credentials me = fleet.keys().credentials(fleet.viewerId(0, home));
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 150_000_000L, Played.Count.CENTRAL, 1_000_000L);
         byte[] body =
-                Json.MAPPER.writeValueAsBytes(new Played.Report(me.id(), me.epoch(), counts, List.of(), List.of()));
+                Json.MAPPER.writeValueAsBytes(new Played.Report(me.id(), me.epoch(), ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), counts, List.of(), List.of()));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);
     }
