@@ -94,7 +94,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K49, a sound shard blamed | fixed | `OriginOutageTest.anOriginThatWasCutOffBlamesOnlyAShardThatStaysSilent`; [entry](bugs/lone_origin_blames_shards.md) |
 | K49, `UNAVAILABLE`; an idle leader's disk | not reached | |
 | K50, pay over playback | Not a bug | Verified bytes are paid whether or not they are played (docs/ledger.md). On a starved machine, the audit's `drill` had 18,797 acknowledgements, and each receipt was for just what its holder proved. |
-| K50, a lost report; bytes that no player got | Open | [Both are reproduced](bugs/played_figures_are_inexact.md) by tests that are expected to fail. No fix was built. |
+| K50, a lost report; bytes that no player got | Fixed | `PlayedTest`, [entry](bugs/lost_report_is_never_counted.md); `PilotTest`, [entry](bugs/played_figures_are_inexact.md) |
 | K50, a cut between rows; a host left out | Fixed | `CutRecordTest`; [the entry](bugs/check_passes_cut_between_rows.md) |
 | K51, K139 | Fixed | `SourceSecretsTest.aPrivateSourcesKeyIsCopiedOnlyIfAsked`, `soIsAPublicOnesSinceItsSourceMayAdmitThePublisherByItsAddress`. [Entry](bugs/public_key_guarded_by_address.md) |
 | K52 | Fixed, but for the README's row | `SourceSecretsTest.aCredentialThatTheSourceRepeatsReachesNoHome`, `norDoesAShortOneOrOneThatTheSourceGave`. [Entry](bugs/session_token_reaches_homes.md) |
@@ -124,7 +124,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K71, every server on new hosts | not a bug | In one run of real processes, control resumed by itself. |
 | K72 | fixed | `ElectionTimeoutTest`; [entry](bugs/slow_votes_elect_nobody.md) |
 | K73 | Not reached | |
-| K74, servers' messages | open | `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`; [entry](bugs/servers_nonsense_stops_homes.md) |
+| K74, servers' messages | Fixed | `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, once over 400 seeds; [entry](bugs/servers_nonsense_stops_homes.md) |
 | K75 | Fixed for two slow stores | `ReadSharesTest`. Several more, one after another, can still take every search until their first reads end. [Entry](bugs/two_slow_stores_stop_third.md) |
 | K76 | 16 MiB segments: not a bug; 512 waiting calls: not reached | [One run](bugs/origins_collapse_under_channels.md) with 512 MB of heap. 800 calls at once failed, mostly before a peer was paused. |
 | K77, a box's reads | fixed | `RolesTest.aDiskWhoseReadsHangIsReportedAndNoLongerWaitedFor`; [entry](bugs/box_waits_for_hung_reads.md) |

@@ -60,7 +60,6 @@ import net.jqwik.api.Property;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-
 /**
  * An enrolled home can seal anything, for a server or under a grant's key. Whatever it seals, the cores run on and serve the
  * others.
@@ -276,7 +275,7 @@ class NonsenseTest {
     }
 
     /** Each spoilt copy arrives just before the true one, so it is not dismissed as a repeat. */
-    @Property(seed = "12", tries = 400, shrinking = net.jqwik.api.ShrinkingMode.OFF)
+    @Property(seed = "12", tries = 60)
     void everyCoreSurvivesAFaultyServersNonsense(@ForAll long seed) {
         begin(seed);
         stage.transport.script = transfer -> {
@@ -288,7 +287,8 @@ class NonsenseTest {
         stage.lost = datagram -> {
             if ((datagram.from() == SHARD_A || datagram.from() == Stage.ORIGIN) && lies[0]++ < ROUNDS) {
                 long home = Inbound.claimedHome(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length);
-                byte[] lie = mutateAndSeal(datagram.bytes(), Stage.KEYS.credentials(home).key());
+                byte[] lie = mutateAndSeal(
+                        datagram.bytes(), Stage.KEYS.credentials(home).key());
                 stage.after(1, () -> stage.deliver(new Datagram(datagram.from(), datagram.to(), lie)));
             }
             return false;

@@ -38,6 +38,7 @@ final class IndexNews {
     private @Nullable Contents contents;
     private int sequence = -1;
     private long arrivedNs;
+    private volatile long publishedNs;
 
     /** From the publisher's calendar to this clock, for the promptest index since a shard last vouched for one. */
     private long leastAgeNs = Long.MAX_VALUE;
@@ -104,17 +105,24 @@ final class IndexNews {
         long ageNs = arrival.atNs - TimeUnit.MILLISECONDS.toNanos(read.index().writtenMs());
         leastAgeNs = arrival.isCertain ? ageNs : Math.min(leastAgeNs, ageNs);
         areRelaysBehind = read.index().writtenMs() != 0 && ageNs - leastAgeNs > LATE_SEGMENTS * segmentNs;
-        return keep(number, read);
+        return keep(arrival.fetched.segment(), read);
     }
 
     /** Fetches the newest that is known to exist, trying for as long as the player can wait. */
     Contents insist(Patience patience) throws Unavailable, InterruptedException {
-        int edge = edge(TrackLayout.INDEX_TRACK);
-        return keep(edge, indexes.load(SegmentKey.of(id, TrackLayout.INDEX_TRACK, edge), patience));
+        long newest = SegmentKey.of(id, TrackLayout.INDEX_TRACK, edge(TrackLayout.INDEX_TRACK));
+        return keep(newest, indexes.load(newest, patience));
     }
 
-    private Contents keep(int number, Contents read) {
-        sequence = number;
+    /** The latest time at which the last one read can have been published. From any thread. */
+    long publishedNs() {
+        return publishedNs;
+    }
+
+    private Contents keep(long segment, Contents read) throws InterruptedException {
+        Duration age = Segments.await(fetcher.newestFor(segment));
+        publishedNs = clockNs.getAsLong() - age.toNanos();
+        sequence = SegmentKey.sequence(segment);
         contents = read;
         return read;
     }

@@ -98,6 +98,11 @@ final class OpenTitle {
         return mpds;
     }
 
+    /** How old its index is at least. */
+    Duration indexAge() {
+        return Duration.ofNanos(clockNs.getAsLong() - news.publishedNs());
+    }
+
     Playback playback() {
         return playback;
     }

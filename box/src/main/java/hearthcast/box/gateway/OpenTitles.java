@@ -189,8 +189,9 @@ final class OpenTitles {
             }
             long nowNs = System.nanoTime();
             String asItRan = contents.index().notes().get(TitleIndex.RUNNING_NOTE + target.path());
-            Document shown =
-                    hasEnded ? mpd.endForWatchers(published, asItRan, nowNs) : mpd.whileRunning(published, nowNs);
+            Document shown = hasEnded
+                    ? mpd.endForWatchers(published, asItRan, nowNs)
+                    : mpd.whileRunning(published, opened.indexAge(), nowNs);
             // Once ffmpeg has seen a period with a duration, it finds none in an MPD without.
             Document sent = request.player() == Player.DESKTOP && !hasEnded ? published : shown;
             return inEdition(sent.withLocation(target.relativeUrl()), title, target);

@@ -13,6 +13,7 @@ import hearthcast.server.publish.LiveEnv;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -423,6 +424,16 @@ class ChannelPlayerTest extends ChannelStage {
         assertThat(cluster.get(segment.formatted(3), ffmpeg).statusCode()).isEqualTo(404);
         assertThat(cluster.get(segment.formatted(6), ffmpeg).statusCode()).isEqualTo(204);
         assertThat(cluster.get(segment.formatted(6)).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void aHomesFirstPlayerGetsTheDeepWindowIfItTunesInDuringAnOutage() throws Exception {
+        entry = "top.mpd";
+        goOnAir();
+        cluster.stillFor = Duration.ofMinutes(10);
+
+        assertThat(mpd("User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN))
+                .contains("PT86400S", "<Period duration=");
     }
 
     @Test

@@ -106,6 +106,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile int crashedUnder = -1;
 
     public volatile boolean isRestarting;
+    public volatile Duration stillFor = Duration.ZERO;
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
     public volatile boolean isRevoked;
@@ -380,6 +381,11 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         Long newest = stored.floorKey(SegmentKey.inRendition(rendition, Integer.MAX_VALUE));
         boolean any = newest != null && SegmentKey.rendition(newest) == rendition;
         return CompletableFuture.completedFuture(any ? SegmentKey.sequence(newest) : -1);
+    }
+
+    @Override
+    public CompletableFuture<Duration> newestFor(long segment) {
+        return CompletableFuture.completedFuture(stillFor);
     }
 
     @Override

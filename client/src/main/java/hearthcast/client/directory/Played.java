@@ -1,9 +1,5 @@
 package hearthcast.client.directory;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.Executor;
-import java.net.ConnectException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -16,6 +12,7 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -26,6 +23,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -74,7 +74,9 @@ public final class Played {
     public record Report(
             long home,
             int epoch,
-@JsonSetter(nulls = Nulls.AS_EMPTY) Long number, Map<Count, Long> counts, List<Integer> editions,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Long number,
+            Map<Count, Long> counts,
+            List<Integer> editions,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
             List<Tally> tallies) {}
@@ -198,8 +200,13 @@ public final class Played {
             return true;
         }
         try {
-            if (System.nanoTime() - old.sentNs < HeardReports.KEPT.minus(TIMEOUT).toNanos()) {
-                send(client, scheduler, me, new Report(me.id(), me.epoch(), old.report.number, old.report.counts, List.of(), List.of()));
+            if (System.nanoTime() - old.sentNs
+                    < HeardReports.KEPT.minus(TIMEOUT).toNanos()) {
+                send(
+                        client,
+                        scheduler,
+                        me,
+                        new Report(me.id(), me.epoch(), old.report.number, old.report.counts, List.of(), List.of()));
             }
         } catch (IOException | BadInput failure) {
             // A scheduler whose port is closed has died, and its counts with it.
@@ -241,8 +248,8 @@ public final class Played {
             throw new BadInput("this is no report from an enrolled home");
         }
         if (heard.isNew(report.home, report.number, System.nanoTime())) {
-report.counts.forEach(this::add);
-}
+            report.counts.forEach(this::add);
+        }
         return report.editions.stream().filter(Objects::nonNull).toList();
     }
 

@@ -1,18 +1,9 @@
 package hearthcast.client.directory;
 
-import java.util.Set;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import hearthcast.protocol.auth.Mac;
-import hearthcast.protocol.auth.Keyring;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.net.URI;
-import java.util.Queue;
-import com.sun.net.httpserver.HttpExchange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Hosts;
@@ -21,19 +12,27 @@ import hearthcast.common.tls.Authority;
 import hearthcast.common.tls.Tls;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.auth.Mac;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlayedTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final Credentials ME = new Credentials(1, 0, new Key(1, 2));
-private static final Keyring KEYS = new Keyring(Map.of(0, new Key(3, 4)), 0, Set.of());
+    private static final Keyring KEYS = new Keyring(Map.of(0, new Key(3, 4)), 0, Set.of());
 
     @Test
     void aReportThatAPausedSchedulerMayYetReadIsNotSentAgain() throws Exception {
@@ -105,23 +104,24 @@ private static final Keyring KEYS = new Keyring(Map.of(0, new Key(3, 4)), 0, Set
         });
         well.start();
         ServerSocket paused = new ServerSocket(0, 4, LOOPBACK);
-try (AdminClient client = client()) {
-played.add(Played.Count.PEER, 1_000);
+        try (AdminClient client = client()) {
+            played.add(Played.Count.PEER, 1_000);
             played.tell(
                     client.withTimeout(Duration.ofMillis(100)), Hosts.url(LOOPBACK, paused.getLocalPort()), ME, null);
             played.add(Played.Count.PEER, 5);
 
             if (isKilled) {
-paused.close();
-}
-played.repeatAll(client, ME, Runnable::run);
-played.tell( client.withTimeout(Duration.ofMinutes(1)),
+                paused.close();
+            }
+            played.repeatAll(client, ME, Runnable::run);
+            played.tell(
+                    client.withTimeout(Duration.ofMinutes(1)),
                     Hosts.url(LOOPBACK, well.getAddress().getPort()),
                     ME,
                     null);
         } finally {
             paused.close();
-well.stop(0);
+            well.stop(0);
         }
         return heard.getFirst();
     }

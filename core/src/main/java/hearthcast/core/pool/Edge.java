@@ -36,6 +36,11 @@ public final class Edge {
         return sequence < 0 ? Times.LONG_AGO : publishedUs + (other - sequence) * periodUs;
     }
 
+    /** For how long this segment has been the newest, or 0 if it is not. */
+    long ageUs(int newest, long nowUs) {
+        return newest == sequence ? Math.max(0, nowUs - publishedUs) : 0;
+    }
+
     /** Whether a later segment should have come by now. */
     boolean isOverdue(long nowUs) {
         return nowUs - publishedUs(sequence) >= overdueAfterUs(periodUs);

@@ -82,7 +82,9 @@ public final class Inbound {
         }
         sealed.wrap(datagram, 0, sealedBytes);
         seal = datagram.getLong(sealedBytes);
-        return home() >= 0 && header.wrap(sealed, Outbound.HEADER_AT).schemaId() == MessageHeaderDecoder.SCHEMA_ID && Shapes.isWhole(type(), sealed, header.blockLength());
+        return home() >= 0
+                && header.wrap(sealed, Outbound.HEADER_AT).schemaId() == MessageHeaderDecoder.SCHEMA_ID
+                && Shapes.isWhole(type(), sealed, header.blockLength());
     }
 
     /** The version of the schema that the sender speaks. */

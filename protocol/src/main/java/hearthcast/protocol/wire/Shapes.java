@@ -1,23 +1,23 @@
 package hearthcast.protocol.wire;
 
-import hearthcast.protocol.message.HeraldDecoder;
-import hearthcast.protocol.message.NoticeDecoder;
-import hearthcast.protocol.message.PollDecoder;
-import hearthcast.protocol.message.SettledDecoder;
-import hearthcast.protocol.message.StaleDecoder;
-import hearthcast.protocol.message.RedirectDecoder;
-import hearthcast.protocol.message.RecalledDecoder;
-import hearthcast.protocol.message.PublishedDecoder;
 import hearthcast.protocol.message.AckDecoder;
-import hearthcast.protocol.message.WelcomeDecoder;
-import hearthcast.protocol.message.WithdrawDecoder;
-import hearthcast.protocol.message.Verdict;
-import hearthcast.protocol.message.FillDecoder;
-import hearthcast.protocol.message.Standing;
-import hearthcast.protocol.message.GroupSizeEncodingDecoder;
-import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.CapacityDecoder;
+import hearthcast.protocol.message.FillDecoder;
+import hearthcast.protocol.message.GroupSizeEncodingDecoder;
+import hearthcast.protocol.message.HeraldDecoder;
+import hearthcast.protocol.message.NoticeDecoder;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.message.PollDecoder;
+import hearthcast.protocol.message.PublishedDecoder;
+import hearthcast.protocol.message.RecalledDecoder;
+import hearthcast.protocol.message.RedirectDecoder;
+import hearthcast.protocol.message.SettledDecoder;
+import hearthcast.protocol.message.StaleDecoder;
+import hearthcast.protocol.message.Standing;
+import hearthcast.protocol.message.Verdict;
+import hearthcast.protocol.message.WelcomeDecoder;
+import hearthcast.protocol.message.WithdrawDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -92,7 +92,8 @@ final class Shapes {
         if (at == BROKEN || first > sealed.capacity() || stride(sealed, at) < leastStride) {
             return BROKEN;
         }
-        int end = first + stride(sealed, at) * unsigned(sealed, at + GroupSizeEncodingDecoder.numInGroupEncodingOffset());
+        int end =
+                first + stride(sealed, at) * unsigned(sealed, at + GroupSizeEncodingDecoder.numInGroupEncodingOffset());
         return end <= sealed.capacity() ? end : BROKEN;
     }
 
