@@ -45,3 +45,17 @@ The four adapted cases of 0.5.0 were not kept, and were not judged. Nor were cha
 | `LeasedCapTest`, `SuccessionTest` | Had been put back | Both run their first workloads beside the later ones. |
 | The placement bench's `wrong_segment` | **Looser; put back in virtual time** | An order may come later than 1 s. `MixedRoutersTest` was said to check that limit, but checked only that an order is sent. It now does. |
 | `SmallSharesTest` | **Weaker** | Its demands are expected to fail again, since their fix was undone. |
+
+Five cases that count gaps had become nearly blind, and two could no longer run. Their entries describe the adapted copies. takeover_repeats_gaps and unsliced_range_is_signed need none: the first has the encoder's own gaps, and the second no long past.
+
+## After ccaf7ef0
+
+None was run, unless its row says so.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `LedgerRestoreTest`, `LedgerClusterTest`, the audit's `payouts` | Safer; weaker on availability | A true `--paid` that no file bears out now needs `--accept-loss`, and the step that did without it is gone. The exports are the same. |
+| `PlayedTest` | As strict | The expected failure asked the opposite of another test, of the same input. Its scheduler is now killed, and the other's still paused. |
+| `SecondAddressTest`, `SmallSharesTest`, `NonsenseTest`, `PilotTest` | Stricter | They must pass now. |
+| `SlewedClockTest`, never released | As strict | It times a debt where it timed a transfer, and so uses no socket. |
+| `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, never released | Lighter | It went from 400 tries to 60. The 400 pass, so that hid nothing. |

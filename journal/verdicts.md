@@ -203,6 +203,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K150 | Not a bug of this code | `PlacementBenchTest`, `OldLogsTest` and `RelaysTest` passed in the whole suite at 1489b13f. `JoinersTest` is only in the unreleased work. |
 | K151 | Not reached | The upgrade audit was not run. |
 | K153 | Not a bug | At 1489b13f the whole suite listed 14 tests as skipped. Each is an expected failure, and none lacked anything of the machine. |
+| K154 | Done | [A second reading](second-reading.md) put back what the changed tests had lost, and says which stay looser. [Another](impossible.md) judged the verdicts of "impossible". |
 | K93 | Not reached | |
 
 ## Leads without an id
