@@ -191,11 +191,13 @@ final class Recall implements AutoCloseable {
         if (were.isEmpty()) {
             return were;
         }
-        List<Server> listed = view.settings().spec().servers().stream()
-                .filter(server -> were.stream().anyMatch(server::isSameAs))
-                .collect(Collectors.toCollection(ArrayList::new));
         long resumedIn =
                 view.settings().gaps().stream().mapToLong(Gap::resumedIn).max().orElse(0);
+        // The restored directory may be from before a server was added, so only the operator can leave one out.
+        List<Server> kept = log.state().losses().isAppliedSince(resumedIn) ? view.settings().spec().servers() : servers(cluster.specNow(), view.settings());
+        List<Server> listed = kept.stream()
+                .filter(server -> were.stream().anyMatch(server::isSameAs))
+                .collect(Collectors.toCollection(ArrayList::new));
         ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, listed, TIMEOUT);
         long newest = Objects.requireNonNullElse(log.state().view(), view).version();
         survey.answers().forEach((server, status) -> {
@@ -272,7 +274,11 @@ final class Recall implements AutoCloseable {
 
     /** Servers may have been added or moved since these were made, so this host's own file counts too. */
     private List<Server> servers(ServerSettings settings) {
-        return Stream.of(configured, settings.spec())
+        return servers(configured, settings);
+    }
+
+    private static List<Server> servers(ClusterSpec file, ServerSettings settings) {
+        return Stream.of(file, settings.spec())
                 .flatMap(spec -> spec.servers().stream())
                 .filter(server -> server.role() != Role.CONTROL)
                 .distinct()

@@ -99,13 +99,9 @@ public final class Restore {
     }
 
     private static void checkStopped(ClusterDir cluster, Iterable<Server> replicas) {
-        try (AdminClient client = AdminClient.onlooker(cluster)) {
-            for (Server replica : replicas) {
-                LedgerGroup group = new LedgerGroup(group(replica), cluster.spec(), client, Duration.ZERO);
-                if (group.health().stream().anyMatch(Optional::isPresent)) {
-                    throw new BadInput(
-                            "ledger group " + group(replica) + " is running; stop all three replicas before restoring");
-                }
+        for (Server replica : replicas) {
+            if (Replicas.isAnyRunning(cluster, cluster.spec().ledgerGroup(group(replica)))) {
+                throw new BadInput("ledger group " + group(replica) + " is running; stop all three replicas before restoring");
             }
         }
     }
