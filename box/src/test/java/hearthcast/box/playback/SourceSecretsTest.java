@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -493,6 +494,33 @@ class SourceSecretsTest extends PackageStage {
                 .isInstanceOf(BadInput.class)
                 .hasMessageContainingAll(name, "repeats a credential")
                 .hasMessageNotContaining(token);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<tt><div image=\"1.png?token=opensesame\"/></tt>",
+                "\0\0\0(vttc\0\0\0 payl1.png?token=opensesame"
+            })
+    void soAreSubtitlesInMp4(String sample) {
+        String boxes = "\0\0\0\bmoof\0\0\0" + (char) (8 + sample.length()) + "mdat" + sample;
+        cdn.script = ask -> ok(ask.name().equals("v.m3u8") ? playlist("", "s.m4s") : boxes);
+
+        assertThatThrownBy(() -> publish(new Edition(input("/v.m3u8?token=opensesame"))))
+                .hasMessageContainingAll("s.m4s", "repeats a credential");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "ab", "abc"})
+    void soIsAPlayReadyHeader(String path) {
+        String header = "<WRMHEADER><LA_URL>https://drm.example/" + path + "?token=opensesame</LA_URL></WRMHEADER>";
+        serve(playlist(
+                "#EXT-X-KEY:METHOD=SAMPLE-AES,KEYFORMAT=\"com.microsoft.playready\",URI=\"data:text/plain;charset=UTF-16;base64,"
+                        + Base64.getEncoder().encodeToString(header.getBytes(UTF_16LE)) + "\"\n",
+                "a.ts"));
+
+        assertThatThrownBy(() -> publish(new Edition(input("/v.m3u8?token=opensesame"))))
+                .hasMessageContaining("repeats a credential");
     }
 
     @Test

@@ -43,7 +43,9 @@ record CatalogRecall(ControlLog log, Listing theirs, ControlState.View ours, lon
                         .filter(edition -> !log.state().losses().isPublishedSince(edition.id(), since)),
                 Command.KeepPlayable::new);
         commit(
-                Stream.concat(named.values().stream(), ours.pages().values().stream().flatMap(page -> page.replaced().values().stream()))
+                Stream.concat(
+                                named.values().stream(),
+                                ours.pages().values().stream().flatMap(page -> page.replaced().values().stream()))
                         .filter(this::isUnplayable),
                 gone -> new Command.StopPlaying(gone.stream().map(Title::id).toList()));
         takeInPages();

@@ -194,7 +194,9 @@ final class Recall implements AutoCloseable {
         long resumedIn =
                 view.settings().gaps().stream().mapToLong(Gap::resumedIn).max().orElse(0);
         // The restored directory may be from before a server was added, so only the operator can leave one out.
-        List<Server> kept = log.state().losses().isAppliedSince(resumedIn) ? view.settings().spec().servers() : servers(cluster.specNow(), view.settings());
+        List<Server> kept = log.state().losses().isAppliedSince(resumedIn)
+                ? view.settings().spec().servers()
+                : servers(cluster.specNow(), view.settings());
         List<Server> listed = kept.stream()
                 .filter(server -> were.stream().anyMatch(server::isSameAs))
                 .collect(Collectors.toCollection(ArrayList::new));

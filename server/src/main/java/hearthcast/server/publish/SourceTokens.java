@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.hls.Uris;
@@ -262,11 +263,13 @@ final class SourceTokens {
                 URLEncoder.encode(value, UTF_8),
                 HexFormat.of().formatHex(bytes),
                 HexFormat.of().withUpperCase().formatHex(bytes)));
-        // Within longer base64, it may begin at any byte of a group of three.
-        for (int from = 0; from < 3; from++) {
-            byte[] groups = Arrays.copyOfRange(bytes, from, bytes.length - (bytes.length - from) % 3);
-            all.add(Base64.getEncoder().encodeToString(groups));
-            all.add(Base64.getUrlEncoder().encodeToString(groups));
+        // Within longer base64, it may begin at any byte of a group of three. PlayReady's headers are UTF-16.
+        for (byte[] text : List.of(bytes, value.getBytes(UTF_16LE))) {
+            for (int from = 0; from < 3; from++) {
+                byte[] groups = Arrays.copyOfRange(text, from, text.length - (text.length - from) % 3);
+                all.add(Base64.getEncoder().encodeToString(groups));
+                all.add(Base64.getUrlEncoder().encodeToString(groups));
+            }
         }
         return all;
     }

@@ -719,7 +719,8 @@ class RecallTest {
     void aServerThatWasAddedAfterTheBackupIsAwaitedUntilAnApplyLeavesItOut() throws Exception {
         ClusterSpec all = cluster.dir().spec();
         String toml = ClusterFile.write(all);
-        ClusterSpec fewer = ClusterFile.parse("cluster.toml", toml.substring(0, toml.lastIndexOf("[[region.scheduler]]")));
+        ClusterSpec fewer =
+                ClusterFile.parse("cluster.toml", toml.substring(0, toml.lastIndexOf("[[region.scheduler]]")));
         Server added = all.regions().getLast().schedulers().getLast();
         control.apply(fewer);
         ControlBackup.save(control, backup);

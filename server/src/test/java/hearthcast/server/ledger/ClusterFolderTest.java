@@ -1,6 +1,5 @@
 package hearthcast.server.ledger;
 
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
