@@ -14,7 +14,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K4, a leap where another publisher may have written unseen | Fixed for the recording, if the encoder lists the past; impossible in the running playlist | Numbers that players may have had cannot be used again, and a playlist's numbers have no holes. `HandoverTest.anEventThatLeaptHasItsStartWhileItRuns` is expected to fail. [Entry](bugs/leap_cuts_recording.md) |
 | K4, past 50,000 segments | Open; no new attempt | It needs an index in pages, which is a new format for every home. `LiveAdsTest.anEventOfAnyLengthKeepsItsStart` is expected to fail. [Entry](bugs/event_index_grows.md) |
 | K5, HLS | Fixed | `LongPastTest.aSuccessorReadsWhatWasStillOwed`; [entry](bugs/restart_leaves_past_as_gaps.md) |
-| K5, an MPD leaves out what came before its publisher | Not reached | The manual says so. |
+| K5, an MPD leaves out what came before its publisher | Fixed for the recording; open while it runs | A timeline that grows backwards stopped VLC. `LongPastTest.aRunningMpdHasWhatCameBeforeItsPublisher` is expected to fail. [Entry](bugs/late_mpd_lacks_start.md) |
 | K6, zeroed sectors | fixed | `LostDiskTest.twoLogsWhoseLastAcknowledgedEntryIsZeroedWaitForTheOperator`; [entry](bugs/zeroed_sectors_lose_credit.md) |
 | K6, two old disks | impossible | No disk has the commit, so all three are as in a history without it. If the third has it, it is kept: `LostDiskTest.twoOldDisksTakeWhatTheThirdKept`. |
 | K7 | outside promise 4's assumption | With every copy gone the ledger has nothing to go on. Boxes could keep answered receipts, which is a feature. `recover` and `--accept-loss` are the operator's word, and without it the group waits: `LostDiskTest.twoLostDisksWaitForTheOperator`. |
@@ -66,7 +66,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K34 | A choosing query: fixed. Unverified or changed bytes: impossible. | [Entry](bugs/fallback_drops_choosing_query.md). A redirected player's bytes never pass the box, and one that is cut off can get neither their hashes nor word of a new edition. |
 | K35, the encoder goes back a few numbers | Fixed, but open for three cases in the README | `LiveAdsTest.anEncoderThatGoesBackAFewNumbers...`; `norDoesATwinEncoderThatTakesOver` is expected to fail. [Entry](bugs/fallback_has_other_numbers.md) |
 | K35, it skips some while its publisher restarts | Not a bug | `HandoverTest.numbersThatAnEncoderSkipsWhileItsPublisherRestartsStayItsOwn` passed with no change to the numbering. |
-| K36, `append_list` | Impossible | The fallback gives one segment the count 1 and later 0, and the gateway may not change a count. No playlist agrees with both, and the gateway does not write the fallback's. Its test stays expected to fail. [Entry](bugs/fallback_has_other_discontinuity_count.md) |
+| K36, `append_list` | Impossible | The fallback gives one segment the count 1 and later 0, and the gateway may not change a count. No playlist agrees with both, and the gateway does not write the fallback's. Leaving out a tag before the very first segment would agree with ffmpeg later, and disagree for good with an encoder that counts it. Its test stays expected to fail. [Entry](bugs/fallback_has_other_discontinuity_count.md) |
 | K36, playlists' counts differ for good | Fixed for three triggers | A new rung, one that returns, and a doubled tag; [entry](bugs/new_rung_counts_from_zero.md). A changing key and a full window were not reached. |
 | K37 | Two initialisations and a second map: fixed. An order that the old index never stored: not reached. | `StretchesTest`. [Entry](bugs/earlier_title_has_first_initialization.md) |
 | K38 | Fixed, for what is published from now on | `RandomLaddersTest`. [Entry](bugs/unsampled_rungs_are_mixed.md) |
@@ -80,7 +80,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K43, a `SegmentList` drifts | Not reached | By reading, players get the times that the source states. |
 | K43, a viewer returns; thumbnails | See [the gateway's](gateway.md) | |
 | K44, `index` and `bitstreamSwitching` | Fixed | `SourceBytesTest.anMpdNamesNoFileThatTheTitleLacks`. [Entry](bugs/template_side_files_missing.md) |
-| K44, an unknown tag at a spliced window's head | Impossible | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
+| K44, an unknown tag at a spliced window's head | Impossible from one playlist; telling by several was not tried | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
 | K44, a dead backup stays listed | Fixed for a recording; not a bug while the channel runs | Players read a top playlist once, and need a backup that returns. [Entry](bugs/recording_offers_dead_rung.md) |
 | K45 | Not reached | None of its three sightings was repeated. |
 | K46 | fixed | By [nonces](nonces.md) and terms, so repair need compare no hashes: `OriginUploadsTest.noHomeGetsTheFirstRunsBytesFromADiskThatReturnsAfterAResume`, `ReusedIdTest`, `OriginsTest.anOriginRefusesOtherBytes...` |
@@ -111,7 +111,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K60, K127 | Open, as before | [Hoarding](hoarding.md) has the earlier try. `LiarsTest.aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve` still fails, as expected. Ranks and false reports were not reached. |
 | K61 | impossible | A home of 0.4.0 sends [the same review](bugs/old_homes_sink_honest_boxes.md) of an honest box. |
 | K64 | impossible | To a home or server that has not heard of the change, the thief is the owner. |
-| K65 | not a bug: the overload ends with the load | 25 s after 200 channels became 40, in [one run](bugs/origins_collapse_under_channels.md) with two origins. While it lasts every channel fails. Forty origins were not run. |
+| K65 | The overload ends with the load. That every channel fails meanwhile is open, and no fix was built. | `IntakeTest.aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess` is expected to fail. [Entry](bugs/origins_collapse_under_channels.md). Forty origins were not run. |
 | K66 | impossible | The two that are away may have committed what the third lacks, and the returning disk may be old: `LostDiskTest.laggardAndForgetfulFollowerWaitForTheDeadLeader`. Likewise `RejoinTest.twoDisksFromBeforeARestoreDoNotOutvoteTheThird`. |
 | K67 | fixed for 25 s; the 12.5 s was not reached | `HungOriginTest.anUploadReturnsToAnOrigin...`; [the entry](bugs/hung_origin_holds_publisher_up.md) |
 | K68 | Fixed | `LiveChangesTest.anEncoderThatRestartsWithOneRenditionIsFollowedAfterAMinuteAndBackAgain`; [entry](bugs/ladder_to_lone_playlist_stands_still.md) |
@@ -126,7 +126,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K73 | Not reached | |
 | K74, servers' messages | Fixed | `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, once over 400 seeds; [entry](bugs/servers_nonsense_stops_homes.md) |
 | K75 | Fixed for two slow stores | `ReadSharesTest`. Several more, one after another, can still take every search until their first reads end. [Entry](bugs/two_slow_stores_stop_third.md) |
-| K76 | 16 MiB segments: not a bug; 512 waiting calls: not reached | [One run](bugs/origins_collapse_under_channels.md) with 512 MB of heap. 800 calls at once failed, mostly before a peer was paused. |
+| K76 | 16 MiB segments and 512 waiting calls: not a bug | [One run](bugs/origins_collapse_under_channels.md) with 512 MB of heap. `DiskCallsTest` shows that the 513th call is told to try again, on the pool alone. |
 | K77, a box's reads | fixed | `RolesTest.aDiskWhoseReadsHangIsReportedAndNoLongerWaitedFor`; [entry](bugs/box_waits_for_hung_reads.md) |
 | K77, a held-back publisher | gone | Nothing holds a publisher back since 0f4df994, which removed that wait. |
 | K77, `popularity` | not reached | [Its likely cause was mended](titles-on-demand.md) before 0.5.0. |

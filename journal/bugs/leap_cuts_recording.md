@@ -13,7 +13,7 @@ A rerun now compares with what the playlists list.
 - Starting a plain publisher at the end lists the new edition after its first 32 MB, so a crash or the next event would leave less than before.
 - Joining the kept editions needs no upload, and would also cover an encoder that has restarted. It needs a second, hidden window in every index and at every takeover.
 
-**Tests.** `HandoverTest.anEventThatLeaptHasItsStartAgainOnceItHasEnded` and `aRerunGivesBackTheStart...` were seen to fail first. `aRecordingStaysUnlessAllOfItCanBeMadeAgain` guards the fix.
+**Tests.** `HandoverTest.anEventThatLeaptHasItsStartAgainOnceItHasEnded` and `aRerunGivesBackTheStart...` were seen to fail first. `aRecordingStaysUnlessAllOfItCanBeMadeAgain` guards the fix, and `CrashedEventTest` runs it on real origins.
 
 **Cost.** The event is uploaded and stored a second time before the publisher exits. If the cluster fails that for a minute, it says so and leaves the recording.
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event has run for minutes when its publisher starts, and all of it comes to be played. */
 class LongPastTest extends ChannelStage {
@@ -224,6 +225,56 @@ class LongPastTest extends ChannelStage {
         pass(SEGMENT_MS);
 
         assertThat(track(2)).containsValues("b 900 0", "b 900 39");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anMpdsRecordingHasWhatCameBeforeItsPublisher(boolean isRestarted) throws Exception {
+        LiveChannel channel = joinADeepMpd(1000);
+        if (isRestarted) {
+            running.clear();
+            channel = start(encoder, "top.mpd", false);
+            pass(SEGMENT_MS);
+        }
+
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+
+        assertThat(states).containsEntry(channel, State.ENDED);
+        assertThat(cluster.text("tv/top.mpd")).contains("\"static\"", "r=\"99\" t=\"0\"");
+        assertThat(cluster.text("tv/hearthcast-live/0/2/0.m4s")).isEqualTo("a 900 0");
+    }
+
+    @Test
+    void itIsNotSentAgainOnceThatHasLeftTheWindow() throws Exception {
+        joinADeepMpd(30);
+
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+
+        assertThat(cluster.current("tv").id()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "VLC stands still at a timeline that grows backwards",
+            withExceptions = AssertionError.class)
+    void aRunningMpdHasWhatCameBeforeItsPublisher() throws Exception {
+        joinADeepMpd(1000);
+
+        assertThat(timeline(2)).contains("0 s: a 900 0");
+    }
+
+    private LiveChannel joinADeepMpd(int depthS) throws IOException {
+        encoder.window = 100;
+        for (int n = 0; n < 100; n++) {
+            encoder.segment(n, HIGH, LOW);
+        }
+        encoder.write(
+                "top.mpd", Files.readString(encoder.folder.resolve("top.mpd")).replace("PT8S", "PT" + depthS + "S"));
+        LiveChannel channel = start(encoder, "top.mpd", false);
+        pass(5 * SEGMENT_MS);
+        return channel;
     }
 
     /** The MPD lists only the newest four. */

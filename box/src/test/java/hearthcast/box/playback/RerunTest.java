@@ -165,6 +165,23 @@ class RerunTest extends ChannelStage {
     }
 
     @Test
+    void aFinishedEventThatOnlyClosesAsTheLastDidIsNotPassedOverInSilence() throws Exception {
+        Title recording = record("top.m3u8", 3);
+        encoder.restart("b", 60);
+        for (int segment = 0; segment < 3; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        encoder.write("900-2.m4s", "a 900 2");
+        encoder.write("300-2.m4s", "a 300 2");
+        encoder.end(HIGH, LOW);
+
+        start(encoder, "top.m3u8", false);
+
+        assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("unpublish it first");
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+    }
+
+    @Test
     void aRecordingOffersNoRungThatDiedBeforeItsEnd() throws Exception {
         start(encoder, "top.m3u8", false);
         for (int segment = 0; segment < 10; segment++) {

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * journal/live-programmes.md.
  */
 final class Leap {
-    /** In the indexes of a programme that has had one. */
-    static final String NOTE = "leapt";
 
     /** More than a day of one-second segments. */
     private static final int SEGMENTS = 100_000;

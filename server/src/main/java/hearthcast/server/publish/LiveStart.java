@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.Predecessor;
@@ -82,6 +83,10 @@ final class LiveStart {
             repeats = finishesEvent
                     && last.hasEnded()
                     && !(stream.isEnding(nowMs) && last.gainsByReplacement(destination));
+            if (repeats && stream.isEnding(nowMs) && last.differsEarlier()) {
+                throw new BadInput("the encoder has the last segment of " + name
+                        + "'s recording, but others before it. To replace the recording, unpublish it first.");
+            }
         }
         if (!repeats) {
             recording = null;

@@ -217,9 +217,10 @@ public final class LiveStream {
         return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
     }
 
-    /** Whether the encoder still lists segments that a leap took from players. */
+    /** Whether the encoder still lists segments that a leap or a late start kept from players. */
     boolean hasDroppedPast() {
-        return live.notes.containsKey(Leap.NOTE) && !live.shortened.isEmpty();
+        return live.notes.containsKey(Remake.LATE_NOTE)
+                || (live.notes.containsKey(Remake.LEAP_NOTE) && !live.shortened.isEmpty());
     }
 
     boolean hasEdition() {
@@ -237,9 +238,10 @@ public final class LiveStream {
         TitleIndex index = from.index();
         lastIndex = index;
         offeredIndex = index;
-        if (from.leap() != null || index.notes().containsKey(Leap.NOTE)) {
-            live.notes.put(Leap.NOTE, "");
-        }
+        live.notes.compute(
+                Remake.LEAP_NOTE,
+                (note, _) -> from.leap() != null ? "" : index.notes().get(note));
+        live.notes.compute(Remake.LATE_NOTE, (note, _) -> index.notes().get(note));
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {

@@ -7,8 +7,10 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Edition.Part;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,11 +33,15 @@ final class Recording {
 
     private final Set<Mark> met = new HashSet<>();
     private final @Nullable Mark last;
+
+    /** Those of the top rung, and what the encoder has by track and sequence. */
+    private final NavigableMap<Long, Mark> ofTop = new TreeMap<>();
+
+    private final Map<Long, Mark> metAt = new HashMap<>();
     private final boolean hasEnded;
 
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
-        NavigableMap<Long, Mark> ofTop = new TreeMap<>();
         Set<String> named = namedBy(index);
         for (var entry : index.files().entrySet()) {
             List<Piece> file = entry.getValue();
@@ -81,6 +87,18 @@ final class Recording {
         return marks.containsAll(met) || met.contains(last);
     }
 
+    /** Whether both have other pictures at some place before that one, as two events with the same closing do, or two encoders. */
+    boolean differsEarlier() {
+        return metAt.entrySet().stream()
+                .filter(one -> one.getValue().equals(last))
+                .max(Map.Entry.comparingByKey())
+                .filter(end -> ofTop.entrySet().stream().anyMatch(own -> {
+                    Mark theirs = metAt.get(end.getKey() - (ofTop.lastKey() - own.getKey()));
+                    return theirs != null && !marks.contains(theirs) && !met.contains(own.getValue());
+                }))
+                .isPresent();
+    }
+
     /** Whether the encoder has all of it, and more than the origins do. */
     boolean gainsByReplacement(Destination destination) throws IOException {
         if (!met.containsAll(marks)) {
@@ -111,7 +129,10 @@ final class Recording {
 
     private void meet(Part part) {
         Mark exact = Mark.of(Piece.of(0, part.content().get(), part.track(), part.sequence(), false));
-        met.add(marks.contains(exact) ? exact : new Mark(part.length(), Piece.UNCHECKED));
+        Mark recut = new Mark(part.length(), Piece.UNCHECKED);
+        Mark mark = marks.contains(recut) && !marks.contains(exact) ? recut : exact;
+        met.add(mark);
+        metAt.put(SegmentKey.of(0, part.track(), part.sequence()), mark);
     }
 
     private static boolean isMedia(int track) {

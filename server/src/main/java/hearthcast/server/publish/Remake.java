@@ -9,10 +9,16 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /**
- * Gives an event that has ended the past that a {@link Leap} dropped, as a new programme from all that its encoder lists. That
+ * Gives an event that has ended the past that a {@link Leap} or a late start left out, as a new programme from all that its encoder lists. That
  * is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
  */
 final class Remake {
+    /** In the indexes of a programme that has leapt. */
+    static final String LEAP_NOTE = "leapt";
+
+    /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
+    static final String LATE_NOTE = "began at";
+
     /** How long the encoder or the cluster may fail it. */
     private static final long PATIENCE_MS = 60_000;
 
