@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
 import static hearthcast.core.Stage.SEGMENT;
@@ -116,6 +117,20 @@ class OldDirectoryTest {
 
         assertThat(revoked.bid(ended, SEGMENT).isLeased()).isFalse();
         assertThat(honest.bid(kept, SEGMENT).isLeased()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard keeps its grants only in memory", withExceptions = AssertionError.class)
+    void aRevokedHomeAlsoLosesThoseFromBeforeItsShardRestarted() {
+        stage.lend(1, 2);
+        Puppet revoked = new Puppet(stage, 50);
+        Granted ended = revoked.meet(SEGMENT);
+        stage.stop(SHARD_A);
+        stage.shard(SHARD_A);
+        revoke(50);
+        stage.runMs(1_500);
+
+        assertThat(revoked.bid(ended, SEGMENT).isLeased()).isFalse();
     }
 
     @Test

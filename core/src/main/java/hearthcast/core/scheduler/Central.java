@@ -210,8 +210,8 @@ final class Central {
                 1e6 * (double) (link.bytesToHomes() - reportedBytes) / sinceUs,
                 sendingBytesPerS * StrictMath.exp(-sinceUs / SENDING_FADES_US));
         reportedBytes = link.bytesToHomes();
-        double ableBytesPerS = (double) Math.max(
-                1, origins.stream().mapToLong(origin -> origin.bytesPerS).sum());
+        // If it hears none, they may still hear it, and take even parts.
+        double ableBytesPerS = (double) origins.stream().mapToLong(origin -> Math.max(1, origin.bytesPerS)).sum();
         polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()
@@ -225,6 +225,7 @@ final class Central {
         for (int place = 0; place < origins.size(); place++) {
             Origin origin = origins.get(place);
             origin.place = place;
+            double part = (double) Math.max(1, origin.bytesPerS) / ableBytesPerS;
             if (origin.stampUs == Times.LONG_AGO) {
                 origin.calendarLeadUs = wallMs * 1_000 - nowUs;
             } else {
@@ -241,7 +242,7 @@ final class Central {
                             .shard(own)
                             .origin((short) place)
                             .unheralded((short) (isUnheralded ? 1 : 0))
-                            .placementBytesPerS((int) (sendingBytesPerS * (double) origin.bytesPerS / ableBytesPerS)));
+                            .placementBytesPerS((int) (sendingBytesPerS * part)));
         }
         down = agreedDown(nowUs);
         unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);
