@@ -109,7 +109,7 @@ public final class OldControlLog implements StateMachine {
                             cap.tenures(),
                             cap.seats(),
                             cap.needs(),
-                            cap.surpluses(),
+                            cap.surpluses(), cap.leavers(),
                             0));
         }
     }
