@@ -36,10 +36,10 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K18, titles and fallbacks | fixed | `RecallTest.whatWasPublishedUnpublishedOrRankedSinceTheBackupStaysSo`; [entry](bugs/restore_undoes_catalogue.md) |
 | K18, every disk lost | outside the promises' assumptions | No server has a copy of the later changes. |
 | K19, emptied servers | fixed | `RecallTest.emptiedServersAreNoWitnessesAndABlindRestoreTakesNoTitleWithoutANonce`; [entry](bugs/emptied_servers_count_as_informed.md) |
-| K19, two purges | not reached | By reading, the note goes only once a purge is in force on every server. |
+| K19, two purges | not a bug, by reading | The note goes only once a purge is in force on every server. A repeat of the other then exits with 2, as after any finished purge. |
 | K20, no pass after a new directory key | fixed | `ReturnPassesTest`; [entry](bugs/off_through_two_rotations_loses_id.md) |
 | K20, not run since 0.4.0; a disk without writes | impossible | Such a home can show only a key that is retired or dropped, as its thief would. |
-| K20, revoked through a retirement | not reached | By reading, it returns with its pass, as a home that was off does. |
+| K20, revoked through a retirement | not a bug | `ControlServerTest.aHomeThatIsRevokedThroughARetirementComesBackWithItsId` passed with no change. |
 | K21, a passing read error | fixed | `AllowanceTest.aCountThatCouldNotBeReadIsTakenBackAtALaterStart`, `DiskCacheTest.aListThatCannotBeReadCostsNoSegment`; [entry](bugs/passing_read_error_costs_month.md) |
 | K21, a box of 3c44df0 | impossible | It has lent and stored no count. Any guess below the limit may pass the limit. |
 | K22 | A choice | A paused player sends nothing, and so cannot be told from one that has left. Any bound in time fails a longer pause. Keeping each name's last replaced edition would not, but can double the disks. [Entry](bugs/paused_viewer_loses_edition.md) |
@@ -88,7 +88,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K48, a paused replica | fixed | `RecallTest.aRestoreIsRefusedBesideAReplicaThatIsPausedElsewhere`; [entry](bugs/restore_beside_paused_replica.md) |
 | K48, a good end | fixed | `LiveExitTest`; [entry](bugs/good_end_exits_with_1.md) |
 | K48, `apply` on new hosts | not reproduced | The first `apply` passed in a run with every server new. Old hosts that drop packets were not tried. |
-| K48, `purge` from another folder | not reached | Control keeps no purged name. |
+| K48, `purge` from another folder | a choice | Control keeps no purged name, and [a mistyped one must fail](bugs/repeated_purge_is_refused.md). Its answer, that there is no such title, is true. |
 | K48, `purge` without an answer; `init` | fixed | `UnansweredPurgeTest`, `InitCommandTest`; [entry](bugs/unanswered_purge_cannot_be_repeated.md) |
 | K49, a freed disk | fixed | `CacheRoomTest`; [entry](bugs/freed_box_stays_unhealthy.md) |
 | K49, a sound shard blamed | fixed | `OriginOutageTest.anOriginThatWasCutOffBlamesOnlyAShardThatStaysSilent`; [entry](bugs/lone_origin_blames_shards.md) |
@@ -102,7 +102,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K54, K138 | impossible | While one token enrols many homes, colluders sign just what honest homes would. [The ceiling](farming.md) bounds it. Periods that were closed without one have been paid. |
 | K55, K62, K63 | not reached | Each needs a new design of keys, hashes or the transport. |
 | K56, by enrolling again | impossible | A token that enrols anyone enrols it, until that is replaced. |
-| K56, a restarted shard's grants | not reached | |
+| K56, a restarted shard's grants | open, no fix tried | `OldDirectoryTest.aRevokedHomeAlsoLosesThoseFromBeforeItsShardRestarted` is expected to fail. Grants outlive their shard on purpose, and it cannot know whom to tell. |
 | K57 | fixed | `RecallTest.aTokenThatWasReplacedAfterTheBackupStaysReplacedThoughEveryDiskIsLost`, and [a late server](bugs/late_server_revives_token.md) |
 | K58 | fixed | `KeyRotationTest.everyTitleThatIsListedBeforeTheRetirementIsSignedAgain`; [entry](bugs/retirement_misses_late_title.md) |
 | K59, K137: a liar that knows the queue, or has a clock 1% slow | No longer as recorded | At a limit of 16 Mbps, behind 7 to 200 ms, the household keeps 79 to 99%, where [16% was recorded](false-arrivals.md). Two of those ten miss the mark of 80% by a point. `PeerCongestionTest.behindAShortBufferALiarUnderALowLimitLeavesTheHouseholdMostOfItsLine` pins three. |
@@ -133,7 +133,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K77, `close` | fixed | `LedgerGroupTest.aCloseGivesUpOnOneThatIsPaused`; [entry](bugs/full_disk_blames_the_ledger.md) |
 | K77 | `publish`: fixed | `HungOriginTest.anUploadsChecksDoNotWaitForADiskThatHangs`. It waits 10 s, once. |
 | K78, an earlier release; a colon | impossible | It cannot read later entries, and Java cannot escape a colon in a class path. The launcher [now names it](bugs/colon_in_path_stops_program.md). |
-| K78, another user's folder | not reached | It is refused on purpose, since the log may hold keys. |
+| K78, another user's folder | a choice | It is refused on purpose, since the log may hold keys. |
 | K79 | Fixed | `DrillTest.aFolderThatAnotherRunIsUsingIsLeftAlone`; [the entry](bugs/second_drill_deletes_first.md) |
 | K80 | Impossible | HTTP cannot refuse after the head, and short ranges cut every healthy play in ffmpeg. Its case stays. [Entry](bugs/long_range_is_dropped.md) |
 | K81 | Impossible beyond the margin, as K135 | Its case held in one run, at a load of 481: the longest of 192 silences was 5.1 s. Nothing was changed for it, so it stays. [Entry](bugs/starved_box_answers_late.md) |
@@ -143,7 +143,8 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K84, K129, slots until both are heard | the first time: impossible; each hour after: open, no fix tried | [Each sees what a lone box sees](several-starts.md#left), unless all lending waits for the ledger. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. |
 | K85, K133 | placement, enrolment and receipts: fixed; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and [`DuesTest`](bugs/enrolment_passes_cap.md). The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
 | K86, K136 | impossible for the cap; verifying was not tried | The fallback is for homes that may reach no server, and those cannot share a budget. It is off by default. Verifying needs a proxy in place of the redirect. |
-| K87 | a removed scheduler: open; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible; replaced witnesses: not reached | `DirectoryShareTest.aSchedulerThatIsRemovedWhileCutOffStillCounts` is expected to fail. No fix was built: a lease would cut every cut-off site's look-ups to 4 KB/s. For the three, see K134. |
+| K87 | a removed scheduler: fixed; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible | [Entry](bugs/removed_scheduler_keeps_sending.md). For the three, see K134. A moved origin that boots among replaced witnesses takes an untrue `--stopped` too, since that word now covers them. |
+| An origin's folder on another machine, at another address | impossible, with one or two origins | [It is the same as a snapshot](bugs/origin_from_snapshot_doubles_cap.md) whose original is cut off and sending. One of two must serve alone, so there is no lease to wait out. With three or more the share follows by itself. |
 | K88 | impossible for a cap of 0, and for 0.4.0; a choice between 0 and 0.09 Mbps | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
 | K89 | fixed, but no machine was suspended | `LeasedCapTest.aShareStaysPutWhileMostOfControl...` and `MovingShareTest` catch [the planted faults](planted-faults.md) |
 | K90 | impossible | A refusal is bytes too, so callers without limit cannot all get one under a cap. The connection is closed within 1.5 s, and the home tries another server. |
@@ -189,7 +190,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K132 | fixed | `apply` refuses; see K2 |
 | K134 | impossible | One of one or two origins must serve alone, so only the operator can say that it is off. No lease binds a program that takes none, or a host whose clocks all stand still. With three or more, a lease's end replaces `--stopped` for a new host under the same name: `SeatTest`. |
 | K135 | Impossible | A process that is not run cannot answer, and for any margin it can be stopped for longer. |
-| K140, three minutes | not reached | It is the cost of [one receipt for a grant](totals.md). |
+| K140, three minutes | a choice | It is the cost of [one receipt for a grant](totals.md). |
 | K141 | impossible | As K6 and K66. |
 | K142, a cut-off standby | impossible | It would be a second writer. |
 | K142, `inbound_mbps`; a dead scheduler's boxes | not reached | |
@@ -212,7 +213,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 |---|---|---|
 | A freed disk does not rejoin | fixed | [Entry](bugs/freed_disk_does_not_rejoin.md) |
 | Health does not name a full disk | fixed | [Entry](bugs/election_hides_full_disk.md) |
-| `control resume` on new hosts asks for a restart | fixed, with no JUnit test | [Entry](bugs/control_port_change_passes.md) |
+| `control resume` on new hosts asks for a restart | fixed | `ReshapeTest.controlResumesOnNewHostsAndNamesTheNextStep`, written after the fix. [Entry](bugs/control_port_change_passes.md) |
 | A server that restarts cannot pass a waiver on | left | A witness must not forget what it once said, and one that has only a peer's word may have. `control waive` can be repeated. |
 | A middle admin token | fixed | [Entry](bugs/second_admin_token_is_forgotten.md) |
 | The root of exFAT | fixed | [Entry](bugs/exfat_root_looks_copied.md) |

@@ -2,7 +2,7 @@
 
 **Found by** the manual, which left them out of the promise, and shown [with placement](placement_passes_cap.md).
 
-**How it showed.** With twenty enrolments a second beside a full cap of 2 Mbps, a firewall counted 2.15.
+**How it showed.** With twenty enrolments a second beside a full cap of 2 Mbps, a firewall counted 2.15. With the fix it counted 1.73, in one run.
 
 **Fix.** Control and ledger replicas count those bytes, control's TLS handshakes included, and every 0.2 s charge them to the origins by their shares. An origin leaves as much unused over the next half second.
 Under 0.05% of a second's share is saved up, so a quiet fleet causes few calls.

@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
 import static hearthcast.core.Stage.SEGMENT;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a large fleet homes poll minutes apart, while servers hear of a change at once. */
 class OldDirectoryTest {

@@ -1,17 +1,17 @@
 package hearthcast.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import hearthcast.core.catalog.Region;
-import hearthcast.core.catalog.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Topology;
 import hearthcast.core.origin.Origin;
 import hearthcast.protocol.wire.ServerLink;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementUnderCapTest {
     private static final long SHARE = 1_000_000;

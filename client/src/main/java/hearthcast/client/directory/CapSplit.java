@@ -62,7 +62,8 @@ public record CapSplit(
         Map<String, Share> leavers,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long termsVersion) {
-    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
+    public static final CapSplit NONE =
+            new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
 
     /** Under any cap, even 0, a scheduler may send about two heads a second. Otherwise no revocation would reach a home. */
     public static final long LEAST_OF_SCHEDULER = 4_000;
@@ -244,7 +245,9 @@ public record CapSplit(
         return share == null || storedVersion < share.loweredInVersion
                 ? this
                 : new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, surpluses, left, termsVersion)
-                        .onNewTerms(version).lowered(version).raised();
+                        .onNewTerms(version)
+                        .lowered(version)
+                        .raised();
     }
 
     /** The operator's word that no retired origin runs. */
@@ -351,7 +354,8 @@ public record CapSplit(
         boolean mayHaveMore = neededBytesPerS > 0 && seats.keySet().containsAll(origins);
         Map<String, Long> next = new HashMap<>(needs);
         next.put(scheduler, mayHaveMore ? neededBytesPerS - usual(scheduler) : 0);
-        CapSplit needy = new CapSplit(bytesPerS, shares, directory, tenures, seats, next, surpluses, leavers, termsVersion);
+        CapSplit needy =
+                new CapSplit(bytesPerS, shares, directory, tenures, seats, next, surpluses, leavers, termsVersion);
         return needy.equals(this)
                 ? this
                 : needy.onNewTerms(version).lowered(version).raised();
@@ -480,15 +484,16 @@ public record CapSplit(
         ofOrigins.addAll(
                 Collections.nCopies(Math.max(0, Collections.max(origins) + 1 - shares.size()), Share.none(version)));
         Map<String, Share> ofSuppliers = new HashMap<>();
-        suppliers.forEach(key -> ofSuppliers.put(key, directory.getOrDefault(key, leavers.getOrDefault(key, Share.none(version)))));
+        suppliers.forEach(key ->
+                ofSuppliers.put(key, directory.getOrDefault(key, leavers.getOrDefault(key, Share.none(version)))));
         Map<String, Share> left = new HashMap<>(leavers);
         // Origins of 0.5.0 claim no seats. That release's log must replay as it ran.
         if (!seats.isEmpty()) {
             directory.forEach((key, share) -> left.put(key, new Share(0, share.held, version)));
         }
         left.entrySet().removeIf(each -> suppliers.contains(each.getKey()) || each.getValue().held == 0);
-        CapSplit next =
-                new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, surpluses, left, termsVersion);
+        CapSplit next = new CapSplit(
+                capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, surpluses, left, termsVersion);
         for (int origin = 0; origin < ofOrigins.size(); origin++) {
             if (origins.contains(origin) && tenure(origin).retired()) {
                 // The retired process may still run, and grant leases in this index's name.

@@ -82,8 +82,8 @@ public record ServerSettings(
     /** For people: what is held for schedulers that are no longer listed. */
     public List<String> leaverNotes() {
         return cap.leavers().entrySet().stream()
-                .map(left -> Mbps.format(left.getValue().held()) + " Mbps is held for the scheduler that was at " + left.getKey()
-                        + "; once it has stopped there, run `apply --stopped`")
+                .map(left -> Mbps.format(left.getValue().held()) + " Mbps is held for the scheduler that was at "
+                        + left.getKey() + "; once it has stopped there, run `apply --stopped`")
                 .toList();
     }
 

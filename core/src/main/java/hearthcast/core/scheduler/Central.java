@@ -211,7 +211,9 @@ final class Central {
                 sendingBytesPerS * StrictMath.exp(-sinceUs / SENDING_FADES_US));
         reportedBytes = link.bytesToHomes();
         // If it hears none, they may still hear it, and take even parts.
-        double ableBytesPerS = (double) origins.stream().mapToLong(origin -> Math.max(1, origin.bytesPerS)).sum();
+        double ableBytesPerS = (double) origins.stream()
+                .mapToLong(origin -> Math.max(1, origin.bytesPerS))
+                .sum();
         polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()

@@ -1,9 +1,5 @@
 package hearthcast.lab.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import hearthcast.server.control.ControlServer;
-import hearthcast.client.directory.CapSplit;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,10 +13,12 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.CapSplit;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlBackup;
+import hearthcast.server.control.ControlServer;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerServer;
 import java.io.IOException;
@@ -37,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that change which servers work, when they are cut short or find others down. */
 @Timeout(180)
@@ -108,7 +108,8 @@ class ReshapeTest {
         running.add(cluster.follow(was.origins().getFirst())).sync().leaseShare(_ -> "seat");
         TestCluster.eventually("it is seated", () -> !split().seats().isEmpty());
         RegionSpec north = new RegionSpec("north", Region.UNLIMITED, 1, schedulers.subList(0, 1));
-        ClusterSpec fewer = new ClusterSpec(was.capBytesPerS(), List.of(north), was.origins(), was.ledgers(), was.controls());
+        ClusterSpec fewer =
+                new ClusterSpec(was.capBytesPerS(), List.of(north), was.origins(), was.ledgers(), was.controls());
         Files.writeString(dir.specFile(), ClusterFile.write(fewer));
         long whole = CapSplit.NONE.withDirectory(was.capBytesPerS(), fewer, 0).ofOrigins();
 
@@ -118,7 +119,8 @@ class ReshapeTest {
             assertThat(split().ofOrigins()).isLessThan(whole);
             run("apply --stopped").output();
         }
-        TestCluster.eventually("the origin has the rest", () -> split().shares().getFirst().granted() == whole);
+        TestCluster.eventually(
+                "the origin has the rest", () -> split().shares().getFirst().granted() == whole);
     }
 
     @Test
@@ -128,7 +130,10 @@ class ReshapeTest {
         cluster.stopControl();
         ClusterSpec was = dir.spec();
         List<Server> controls = TestCluster.builder().build().controls();
-        Files.writeString(dir.specFile(), ClusterFile.write(new ClusterSpec(was.capBytesPerS(), was.regions(), was.origins(), was.ledgers(), controls)));
+        Files.writeString(
+                dir.specFile(),
+                ClusterFile.write(
+                        new ClusterSpec(was.capBytesPerS(), was.regions(), was.origins(), was.ledgers(), controls)));
         run("control restore " + backup).output();
         ClusterDir moved = ClusterDir.open(dir.path());
         for (Server control : controls) {

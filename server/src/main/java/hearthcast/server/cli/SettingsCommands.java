@@ -99,7 +99,7 @@ public final class SettingsCommands {
         @Option(
                 names = "--stopped",
                 description =
-                        "Your word that all retired origins and removed schedulers have stopped, and all that have moved, on their old hosts.")
+                        "Your word that all retired origins and removed schedulers have stopped, and all servers that have moved, on their old hosts.")
         boolean stopped;
 
         private int earlierLedgers = Integer.MAX_VALUE;
@@ -116,7 +116,10 @@ public final class SettingsCommands {
             ClusterSpec was = listing.settings().spec();
             ClusterSpec spec = cluster.spec();
             CapSplit split = listing.settings().cap();
-            if (spec.equals(was) && (!stopped || (split.withRetiredStopped().equals(split) && split.leavers().isEmpty()))) {
+            if (spec.equals(was)
+                    && (!stopped
+                            || (split.withRetiredStopped().equals(split)
+                                    && split.leavers().isEmpty()))) {
                 return finish(
                         cluster,
                         control,
@@ -158,14 +161,18 @@ public final class SettingsCommands {
             try (AdminClient client = AdminClient.operator(cluster)) {
                 while (System.nanoTime() - untilNs < 0) {
                     var held = control.listing().settings().cap().leavers().keySet();
-                    List<Server> leavers = was.servers().stream().filter(server -> held.contains(server.hostAndPort())).toList();
-                    if (ServerSurvey.of(client, leavers, PROBE_TIMEOUT).answers().isEmpty()) {
+                    List<Server> leavers = was.servers().stream()
+                            .filter(server -> held.contains(server.hostAndPort()))
+                            .toList();
+                    if (ServerSurvey.of(client, leavers, PROBE_TIMEOUT)
+                            .answers()
+                            .isEmpty()) {
                         break;
-}
-Thread.sleep(LOOK_EVERY);
-}
-}
-control.listing().settings().leaverNotes().forEach(this::say);
+                    }
+                    Thread.sleep(LOOK_EVERY);
+                }
+            }
+            control.listing().settings().leaverNotes().forEach(this::say);
         }
 
         /** Moving or adding an origin is done once it has a share, and retiring one once its share is free. One that has yet to be started is named as silent. */

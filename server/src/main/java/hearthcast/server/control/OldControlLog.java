@@ -109,7 +109,8 @@ public final class OldControlLog implements StateMachine {
                             cap.tenures(),
                             cap.seats(),
                             cap.needs(),
-                            cap.surpluses(), cap.leavers(),
+                            cap.surpluses(),
+                            cap.leavers(),
                             0));
         }
     }

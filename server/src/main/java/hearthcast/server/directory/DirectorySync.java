@@ -537,9 +537,13 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         CapSplit split = now.settings().cap();
         CapSplit.Share left = split.leavers().get(me.hostAndPort());
         if (left != null) {
-            tellControl(CONFIRM_SHARE + "?scheduler=" + AdminClient.encode(me.hostAndPort()), version, left.loweredInVersion());
+            tellControl(
+                    CONFIRM_SHARE + "?scheduler=" + AdminClient.encode(me.hostAndPort()),
+                    version,
+                    left.loweredInVersion());
         }
-        boolean isRetired = me.role() == Role.ORIGIN && split.tenure(me.index()).retiredAt().equals(me.hostAndPort());
+        boolean isRetired =
+                me.role() == Role.ORIGIN && split.tenure(me.index()).retiredAt().equals(me.hostAndPort());
         Server listed = listedAs(now).orElse(isRetired ? me : null);
         OriginShare lease = leased;
         if (listed == null

@@ -533,7 +533,8 @@ class ControlServerTest {
         var _ = enrolledBefore(new Command.RetireRoutinely());
         awaitReplicas(control.change(new Command.Revoke(id, false)));
 
-        assertThat(Enrolment.rekey(dir.join(), home)).isEqualTo(control.listing().keyring().credentials(id));
+        assertThat(Enrolment.rekey(dir.join(), home))
+                .isEqualTo(control.listing().keyring().credentials(id));
     }
 
     @Test

@@ -26,7 +26,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the cap is split between origins and the servers that supply the directory. */
 class DirectoryShareTest {
@@ -132,7 +131,8 @@ class DirectoryShareTest {
     @Test
     void aSchedulerThatIsRemovedWhileCutOffStillCounts() {
         ClusterSpec before = cluster(3);
-        CapSplit known = CapSplit.NONE.withDirectory(CAP, before, 1).claim(0, "a", 1).claim(1, "b", 1);
+        CapSplit known =
+                CapSplit.NONE.withDirectory(CAP, before, 1).claim(0, "a", 1).claim(1, "b", 1);
         long itsShare = known.shareOf(before.regions().getFirst().schedulers().getLast())
                 .granted();
 
