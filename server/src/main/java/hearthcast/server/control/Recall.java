@@ -198,23 +198,28 @@ final class Recall implements AutoCloseable {
                 ? view.settings().spec().servers()
                 : servers(cluster.specNow(), view.settings());
         List<Server> listed = kept.stream()
-                .filter(server -> were.stream().anyMatch(server::isSameAs))
+                .filter(server -> mayBeAmong(server, were))
                 .collect(Collectors.toCollection(ArrayList::new));
         ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, listed, TIMEOUT);
         long newest = Objects.requireNonNullElse(log.state().view(), view).version();
         survey.answers().forEach((server, status) -> {
             long version = (long) status.sum(Rollout.VERSION);
             if (version >= resumedIn && version <= newest) {
-                listed.remove(server);
+                listed.removeIf(server::isSameAs);
             }
         });
         List<Server> heard = were.stream()
-                .filter(server -> listed.stream().noneMatch(server::isSameAs))
+                .filter(server -> !mayBeAmong(server, listed))
                 .toList();
         if (!heard.isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.Heard(heard));
         }
         return listed;
+    }
+
+    /** A server may be renumbered at its address, or take its name and its disk to another. */
+    private static boolean mayBeAmong(Server server, List<Server> others) {
+        return others.stream().anyMatch(other -> other.isSameAs(server) || other.name().equals(server.name()));
     }
 
     /** For a server or home that was away when control resumed. */

@@ -741,6 +741,21 @@ class RecallTest {
     }
 
     @Test
+    void aServerThatIsMovedWithItsDiskAfterARestoreIsStillAwaited() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        ControlBackup.save(control, backup);
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(), TestCluster.builder().build().regions(), was.origins(), was.ledgers(), was.controls());
+
+        control.apply(moved);
+
+        assertThatThrownBy(control::prepareEpoch)
+                .hasMessageContaining(moved.regions().getFirst().schedulers().getFirst().name());
+    }
+
+    @Test
     void aPurgeCoversAnEditionThatOnlyALateServerKnew() throws Exception {
         Server origin = cluster.dir().spec().origins().getFirst();
         control.load(List.of(TestCluster.title(0, "film")));
