@@ -15,6 +15,8 @@
 
 Its defaults needed care. It offers `Upgrade: TLS`, refuses two equal lengths, logs credentials at the debug level, and its timeouts are `InterruptedIOException`s, which `Mirrors` takes for a wish to stop.
 
+**What it broke.** It brought SLF4J 1.7 along, which Maven preferred to ours. `DirectorySyncTest.aHomeWhoseDiskIsFullUsesItsNewKeyAndStoresItLater` failed in the whole suite, with a `NoSuchMethodError` on the storing thread. The first guess was a race in that test.
+
 **Test.** `SecondAddressTest`, whose first test was expected to fail until now. No test read a source over TLS, so `SecureSourceTest` came with the change.
 
 **Cost.** Three more jars in the servers' archive, and a thread for each request that waits for its head. A silent address still costs one request its whole time, once. A box's reading of a fallback's MPD keeps the JDK's client.

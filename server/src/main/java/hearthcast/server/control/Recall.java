@@ -208,9 +208,8 @@ final class Recall implements AutoCloseable {
                 listed.removeIf(server::isSameAs);
             }
         });
-        List<Server> heard = were.stream()
-                .filter(server -> !mayBeAmong(server, listed))
-                .toList();
+        List<Server> heard =
+                were.stream().filter(server -> !mayBeAmong(server, listed)).toList();
         if (!heard.isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.Heard(heard));
         }
@@ -219,7 +218,8 @@ final class Recall implements AutoCloseable {
 
     /** A server may be renumbered at its address, or take its name and its disk to another. */
     private static boolean mayBeAmong(Server server, List<Server> others) {
-        return others.stream().anyMatch(other -> other.isSameAs(server) || other.name().equals(server.name()));
+        return others.stream()
+                .anyMatch(other -> other.isSameAs(server) || other.name().equals(server.name()));
     }
 
     /** For a server or home that was away when control resumed. */

@@ -747,12 +747,17 @@ class RecallTest {
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
         ClusterSpec moved = new ClusterSpec(
-                was.capBytesPerS(), TestCluster.builder().build().regions(), was.origins(), was.ledgers(), was.controls());
+                was.capBytesPerS(),
+                TestCluster.builder().build().regions(),
+                was.origins(),
+                was.ledgers(),
+                was.controls());
 
         control.apply(moved);
 
         assertThatThrownBy(control::prepareEpoch)
-                .hasMessageContaining(moved.regions().getFirst().schedulers().getFirst().name());
+                .hasMessageContaining(
+                        moved.regions().getFirst().schedulers().getFirst().name());
     }
 
     @Test
