@@ -19,3 +19,6 @@ Both are far below what would fit, since a segment takes most of a request's tim
 **Test.** `SmallSharesTest`, of which three cases were expected to fail. On real processes, two gateways played 14 segments of 4 Mbps each from four origins under a cap of 14 Mbps.
 Before, two origins sent nothing, three requests were refused, and the segments were 36.9 s late in all. Now each origin sent 2.8 Mbps, none was refused, and they were 4.5 s late, all in the first three. Each was run once, on a busy machine.
 The drill was not repeated, nor was a thin line on real processes.
+
+**A hole that it left.** A model tester of homes saw by reading that the check of a server's messages ended before the new list, so one that was cut short stopped a home.
+`NonsenseTest.norDoesAListOfSharesThatIsCutShortStopIt` was seen to fail before the check took it in.

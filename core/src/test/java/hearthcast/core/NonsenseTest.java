@@ -262,16 +262,40 @@ class NonsenseTest {
                 .filter(sent -> sent.type() == AnswerDecoder.TEMPLATE_ID && sent.to() == Stage.address(50))
                 .findFirst()
                 .orElseThrow();
-        UnsafeBuffer cut = new UnsafeBuffer(Arrays.copyOf(answer.bytes(), Outbound.OVERHEAD_BYTES));
+
+        stage.deliver(cut(answer, Outbound.OVERHEAD_BYTES));
+        stage.runMs(1_000);
+        assertThat(playedBy(51)).isEqualTo(SEGMENT);
+    }
+
+    @Test
+    void norDoesAListOfSharesThatIsCutShortStopIt() {
+        Stage small = new Stage(SHARD_A);
+        small.transport.script = Scripted::flow;
+        small.shard(SHARD_A);
+        small.origins(3, 2_000_000);
+        small.runMs(2_000);
+        small.lost = datagram -> datagram.type() == AnswerDecoder.TEMPLATE_ID;
+        Ending ending = Ending.request(small.viewer(50));
+        small.runMs(100);
+        Datagram answer = small.sent(AnswerDecoder.TEMPLATE_ID).getFirst();
+        small.lost = _ -> false;
+
+        small.deliver(cut(answer, answer.bytes().length - 1));
+        small.runMs(4_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    /** Sealed afresh for home 50. */
+    private static Datagram cut(Datagram answer, int length) {
+        UnsafeBuffer cut = new UnsafeBuffer(Arrays.copyOf(answer.bytes(), length));
         int sealed = cut.capacity() - Long.BYTES;
         cut.putShort(EnvelopeDecoder.sealedBytesEncodingOffset(), (short) sealed);
         cut.putLong(
                 sealed,
                 new Mac().use(Stage.KEYS.credentials(Stage.id(50)).key()).of(cut, sealed));
-
-        stage.deliver(new Datagram(answer.from(), answer.to(), cut.byteArray()));
-        stage.runMs(1_000);
-        assertThat(playedBy(51)).isEqualTo(SEGMENT);
+        return new Datagram(answer.from(), answer.to(), cut.byteArray());
     }
 
     /** Each spoilt copy arrives just before the true one, so it is not dismissed as a repeat. */

@@ -65,8 +65,10 @@ final class Shapes {
             case AnswerDecoder.TEMPLATE_ID -> {
                 int grants = group(sealed, at, AnswerDecoder.GrantsDecoder.sbeBlockLength());
                 int pass = group(sealed, grants, AnswerDecoder.PassDecoder.sbeBlockLength());
+                int layout = group(sealed, pass, AnswerDecoder.LayoutDecoder.sbeBlockLength());
                 yield pass == sealed.capacity()
-                        || group(sealed, pass, AnswerDecoder.LayoutDecoder.sbeBlockLength()) != BROKEN;
+                        || layout == sealed.capacity()
+                        || group(sealed, layout, AnswerDecoder.SharesDecoder.sbeBlockLength()) != BROKEN;
             }
             case PublishedDecoder.TEMPLATE_ID ->
                 group(sealed, at, PublishedDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
