@@ -108,7 +108,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K59, K137: a liar that knows the queue, or has a clock 1% slow | No longer as recorded | At a limit of 16 Mbps, behind 7 to 200 ms, the household keeps 79 to 99%, where [16% was recorded](false-arrivals.md). Two of those ten miss the mark of 80% by a point. `PeerCongestionTest.behindAShortBufferALiarUnderALowLimitLeavesTheHouseholdMostOfItsLine` pins three. |
 | K59, K137: one that really delays packets | Open; no fix was tried | It leaves 37 to 49% behind 200 ms, and its round trip is that of a long route. `PeerCongestionTest.aViewerThatDelaysPacketsByWhatTheQueueDoesNotLeavesTheHouseholdItsLine` is expected to fail. |
 | K59, K137: false acknowledgements | Not reached | Skipped packet numbers would expose those, but not the liar above. |
-| K60, K127 | Open, as before | [Hoarding](hoarding.md) has the earlier try. `LiarsTest.aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve` still fails, as expected. Ranks and false reports were not reached. |
+| K60, K127 | Open; impossible without a cost to honest homes | [The argument](hoarding.md#why-slots-cannot-be-fewer-than-grants); no new code was tried. `LiarsTest.aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve` is expected to fail. Ranks and false reports were not reached. |
 | K61 | impossible | A home of 0.4.0 sends [the same review](bugs/old_homes_sink_honest_boxes.md) of an honest box. |
 | K64 | impossible | To a home or server that has not heard of the change, the thief is the owner. |
 | K65 | The overload ends with the load. That every channel fails meanwhile is open, and no fix was built. | `IntakeTest.aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess` is expected to fail. [Entry](bugs/origins_collapse_under_channels.md). Forty origins were not run. |
@@ -153,10 +153,13 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K92, both calendars wrong | impossible | The box has [no other source of the date](bugs/lagging_calendar_resets_limit.md). |
 | K94 | Open, as before; no new try | `SearchTest.twoOrdinaryWorldsMeetTheMarks` still fails, as expected. [Earlier tries](bugs/worlds_collapse.md). |
 | K95 | Fixed behind short queues; open behind one of 2 s | [The entry](bugs/sudden_squeeze_refuses_all.md) |
-| K96, K97 | Not reached | |
+| K96 | Not reproduced | `double-storm` at a fortieth, with half its live crowd and without its outages, refused 231 of 36,177 requests for `library` and 186 for `gateway`. The outages were not run. |
+| K97 | Not reproduced, up to a sixth of the region | [The entry](bugs/region_keeps_refusing.md) |
 | K98, K131 | Fixed | [The entry](bugs/home_keeps_to_one_origin.md) |
-| K99 | Open, as before; no new try | Seed 910533 still fails, as [no cache holds a run](bugs/top_rung_returns_late.md). 910719 and 930772 pass, the second perhaps by chance. |
-| K100, K101, K102 | Not reached | |
+| K99 | Open after a try | It halved the downgrades of seeds 910533 and 921860, where [no cache holds a run](bugs/top_rung_returns_late.md), and was not kept. |
+| K100 | Not reached | It needs overloaded hosts. |
+| K101 | Open, as part of K94; no fix was tried | `caches-2x` refuses 874 on its own seed, where six seeds gave 19 to 1,102 before. Nearly all are lowest rungs, for lack of capacity. The worlds of players that cannot read ahead were not run. |
+| K102 | A new cause is fixed | [The entry](bugs/crowd_counts_on_origin.md). The two old sightings were of relays that have since been replaced, and were not run again. |
 | K103 | Fixed | [The entry](bugs/live_advice_ignores_free_cap.md) |
 | K104 | Fixed | `LiveDatesTest`; [entry](bugs/hlsjs_freezes_after_one_window.md) |
 | K105 | Tuning in, or a restart, during an outage: open. A box that is away for a window: not a bug in this run. | A fix [was undone](bugs/dashjs_tuning_in_during_outage_freezes.md). With its box paused for 22 s while the encoder restarted, dash.js played on. |
@@ -172,14 +175,17 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K115 | Not reached | |
 | K116: no shard answers; starting origins | Fixed | [The entry](bugs/home_stays_at_useless_origin.md) |
 | K116: a second stall | Not reproduced | `TwoOriginsTest.theOnlyOriginThatHasATitleIsWaitedForThroughEachOfItsStalls` passed before any change. |
-| K116: an outage of over 8 s; signed URLs | Not reached | |
+| K116: an outage of over 8 s | Not a bug, by reading | No origin can serve then, and the early refusal is [a fix](bugs/dead_origin_refused_late.md). |
+| K116: signed URLs | Not reached | |
 | K117, a dead scheduler | fixed | `HomeSourcesTest.aSchedulerThatDiesWhileControlKeepsTheHomeWaitingIsLeftAtOnce`; [entry](bugs/search_keeps_home_at_dead_scheduler.md) |
 | K117, no server in reach | impossible | Only a server can tell a home of a title, or of its fallback. |
 | K118 | Fixed | [The entry](bugs/restarted_holder_is_avoided.md) |
 | K119 | Open, as before; no new try | A witness is an address that the home has no flow to, and such a cluster has only one that answers greetings. `ReachTest` has the expected failure. |
 | K120 | Not reached | |
-| K121: three slow far boxes | Fixed if they are over a minute apart | `NeighboursTest.slowBoxesThatAreMinutesApartShowNoFullLink`, seen to fail without it. Closer ones still count as [a full link](bugs/one_slow_far_box_shuts_region.md). The other triggers were not reached. |
-| K122, K123 | Not reached | |
+| K121: three slow far boxes | Fixed if they are over a minute apart | `NeighboursTest.slowBoxesThatAreMinutesApartShowNoFullLink`, seen to fail without it. Closer ones still count as [a full link](bugs/one_slow_far_box_shuts_region.md). |
+| K121: a first segment on a thin line | Open after a try | [The entry](bugs/thin_start_leaves_its_boxes.md). The other triggers were not reached. |
+| K122 | Open; no fix was tried | World 5071 downgrades 7,229 and 7,381 on two seeds, and 1,424 and 2,664 with 0.4.0. Its cap is full, and over half of live requests are lowered. `SearchTest.thinChannelsUnderASmallCapKeepTheTopRung` is expected to fail. |
+| K123 | Not reached | |
 | K124, a detour; other ads, for `publish` | Fixed | [Entry](bugs/passing_trouble_at_source_lasts.md). An origin's renewal of an in-place title with other ads was not reached. |
 | K124, a URL works once | A playlist's: not a bug. A segment's: not reached. | `CdnTest.aPlaylistsUrlMayWorkOnlyOnce` |
 | K124, the first address is down | Fixed | `SecondAddressTest`. [Entry](bugs/source_has_only_first_address.md) |
@@ -196,16 +202,17 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K142, `inbound_mbps`; a dead scheduler's boxes | not reached | |
 | K143, "give a ladder dates" | Fixed | As K104. The advice has left the manual. |
 | K143, dash.js after a leap over lost segments; VLC | Not reached | |
-| K147 | Open | Both tests are seeded and in virtual time, so only a change of code can flip them. The cause is the known issue `top_rung_returns_late`, for which no new fix was tried. Thirty new seeds passed. |
+| K147 | Open | Both tests are seeded and in virtual time, so only a change of code can flip them. The cause is the known issue `top_rung_returns_late`, which is still open. Thirty new seeds passed. |
 | K148, congestion | Open | Under three other seeds, 173 of `PeerCongestionTest`'s 174 runs passed. One left the household 77% for 80%, and is now `norDoesItWithOtherDraws`, expected to fail. No fix was tried. |
-| K148, `OverloadTest` | Not reached | It passes at 1489b13f. Other seeds were not tried. |
+| K148, `OverloadTest` | Open, as part of K95 | Under three other seeds, 56 of its 57 ordinary runs passed. [The entry](bugs/sudden_squeeze_refuses_all.md#more-tries-behind-2-s) |
 | K149, `RecallTest` | not reproduced | `whatOnlyTheLastServerToReturnKnowsComesBackInForceBesideLaterChanges` passed in both runs of its class on a busy machine. |
 | K149 | not a bug, for the two tests of origins | Both failed to set their own scene: [an index had reached one origin only](bugs/hung_disk_stops_takeover.md), and [the one viewer never met the damage](bugs/empty_origin_hides_live_recording.md). Those causes are from reading. Both passed at least twice more on a busy machine. |
 | K150 | Not a bug of this code | `PlacementBenchTest`, `OldLogsTest` and `RelaysTest` passed in the whole suite at 1489b13f. `JoinersTest` is only in the unreleased work. |
 | K151 | Not reached | The upgrade audit was not run. |
 | K153 | Not a bug | At 1489b13f the whole suite listed 14 tests as skipped. Each is an expected failure, and none lacked anything of the machine. |
 | K154 | Done | [A second reading](second-reading.md) put back what the changed tests had lost, and says which stay looser. [Another](impossible.md) judged the verdicts of "impossible". |
-| K93 | Not reached | |
+| K93 | Judged at a sixth of a region, and not beyond | With 129,630 boxes, [all five promises were kept](bugs/region_keeps_refusing.md#a-sixth-at-ccaf7ef0). |
+| a12 | Not a bug, by reading | Boxes are scored by the prediction, as promised; only one in a thousand leaves within a minute. In a jam a silent source is still replaced, and a race would only [lengthen the shared queue](backing-off.md). |
 
 ## Leads without an id
 

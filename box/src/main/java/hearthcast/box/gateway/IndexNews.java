@@ -44,6 +44,7 @@ final class IndexNews {
     private long leastAgeNs = Long.MAX_VALUE;
 
     private boolean areRelaysBehind;
+    private volatile boolean isHidden;
 
     IndexNews(int id, long segmentNs, SegmentFetcher fetcher, Indexes indexes, LongSupplier clockNs) {
         this.id = id;
@@ -85,6 +86,11 @@ final class IndexNews {
         int before = newest();
         Unavailable wholeFailure = look(TrackLayout.INDEX_TRACK, patience, asksShard);
         return wholeFailure != null || newest() > before ? wholeFailure : failure;
+    }
+
+    /** Whether the latest look knew of nothing newer, but could not reach the origins that would. For any thread. */
+    boolean isHidden() {
+        return isHidden;
     }
 
     boolean hasUnread(int upTo) {
@@ -144,13 +150,15 @@ final class IndexNews {
         try {
             Fetched fetched = Segments.await(fetcher.fetchNewest(from, patience.atMost(Indexes.DEADLINE)));
             arrivedNs = clockNs.getAsLong();
+            isHidden = false;
             unread.put(SegmentKey.sequence(fetched.segment()), new Arrival(fetched, arrivedNs, isCertain));
             return null;
         } catch (RefusedException refused) {
             if (refused.reason() == Refusal.NO_SCHEDULER || (edge(track) < 0 && track == TrackLayout.INDEX_TRACK)) {
                 throw Unavailable.of(refused);
             }
-            return refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
+            isHidden = refused.reason() == Refusal.UNAVAILABLE && edge(track) <= newest();
+            return isHidden || refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
         }
     }
 

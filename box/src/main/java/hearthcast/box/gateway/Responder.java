@@ -111,6 +111,11 @@ final class Responder {
         starts.onRequest(title, target);
         try {
             Found found = streams.find(title, request, fallback != null);
+            if (elsewhere != null
+                    && found instanceof Found.Text
+                    && titles.open(title).isHiddenFrom(Caller.of(request))) {
+                throw new CutOffException();
+            }
             if (isRecalled && found instanceof Found.Nothing) {
                 reloaders.onGone(asked);
             }

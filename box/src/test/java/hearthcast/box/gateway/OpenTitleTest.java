@@ -51,6 +51,27 @@ class OpenTitleTest {
     }
 
     @Test
+    void aChannelWhoseKeepersAreOutOfReachCountsAsHiddenButKeepsItsOldPlaylist() throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        Caller caller = new Caller("", 0);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.areKeepersOutOfReach = true;
+        Contents first = reload(open);
+        nowNs += Duration.ofSeconds(8).toNanos();
+        reload(open);
+        assertThat(open.isHiddenFrom(caller)).isFalse();
+
+        nowNs += Duration.ofSeconds(8).toNanos();
+        assertThat(reload(open)).isSameAs(first);
+        assertThat(open.isHiddenFrom(caller)).isTrue();
+
+        cluster.areKeepersOutOfReach = false;
+        nowNs += Duration.ofSeconds(8).toNanos();
+        reload(open);
+        assertThat(open.isHiddenFrom(caller)).isFalse();
+    }
+
+    @Test
     void noFileIsKnownToBeAbsentWhileANewerIndexCannotBeHad() throws Exception {
         OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);

@@ -68,6 +68,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile LongPredicate isLate = _ -> false;
 
     public volatile Refusal refusal = Refusal.NO_CAPACITY;
+    public volatile boolean areKeepersOutOfReach;
     public volatile Duration needs = Duration.ZERO;
     public volatile int rungsDown;
     public volatile int retryAfterMs = 500;
@@ -381,6 +382,13 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         Long newest = stored.floorKey(SegmentKey.inRendition(rendition, Integer.MAX_VALUE));
         boolean any = newest != null && SegmentKey.rendition(newest) == rendition;
         return CompletableFuture.completedFuture(any ? SegmentKey.sequence(newest) : -1);
+    }
+
+    @Override
+    public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
+        return areKeepersOutOfReach
+                ? CompletableFuture.failedFuture(new RefusedException(Refusal.UNAVAILABLE, 0))
+                : SegmentFetcher.super.fetchNewest(from, deadline);
     }
 
     @Override

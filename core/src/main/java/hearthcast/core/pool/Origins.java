@@ -95,6 +95,18 @@ public final class Origins {
         return unheardSinceUs < atUs - RESTART_US;
     }
 
+    /** Whether a channel can go on at so many silent origins unknown to the rest: at two of its three keepers, or at one of fewer. */
+    public static boolean mayHideAChannel(long silent, int listed) {
+        return silent >= (listed > 2 ? 2 : 1);
+    }
+
+    /** The same, of those that have not answered this home's bids, where there are others. */
+    boolean mayHideAChannel() {
+        return hasChoice()
+                && mayHideAChannel(
+                        listed().stream().filter(silentSinceUs::containsKey).count(), listed().size());
+    }
+
     /** Until when whatever can wait should leave the origin alone. */
     public long restsUntilUs() {
         return restsUntilUs;
