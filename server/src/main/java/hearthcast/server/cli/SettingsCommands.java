@@ -69,6 +69,10 @@ public final class SettingsCommands {
             return "The cap is " + Mbps.format(bytesPerS) + " Mbps.";
         }
 
+        int spreadSettled(ControlClient control, long version, String change) throws IOException {
+            return spread(control, version, change);
+        }
+
         final int settle(ControlClient control, String change) throws IOException, InterruptedException {
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
             Listing now = control.listing();
@@ -81,7 +85,7 @@ public final class SettingsCommands {
                 }
                 Thread.sleep(LOOK_EVERY);
             }
-            return spread(control, now.version(), change);
+            return spreadSettled(control, now.version(), change);
         }
     }
 
@@ -326,10 +330,14 @@ public final class SettingsCommands {
             if (changes.length() == 0) {
                 throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
             }
-            if (fallback != null || sharePercent != null) {
-                return spreadToPlayers(control, control.newestChange(), changes.toString());
-            }
-            return spread(control, control.newestChange(), changes.toString());
+            return spreadSettled(control, control.newestChange(), changes.toString());
+        }
+
+        @Override
+        int spreadSettled(ControlClient control, long version, String change) throws IOException {
+            return fallback != null || sharePercent != null
+                    ? spreadToPlayers(control, version, change)
+                    : spread(control, version, change);
         }
 
         private String setFallback(ClusterDir cluster, ControlClient control, String url) throws IOException {
