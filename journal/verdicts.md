@@ -67,8 +67,8 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K35, the encoder goes back a few numbers | Fixed, but open for three cases in the README | `LiveAdsTest.anEncoderThatGoesBackAFewNumbers...`; `norDoesATwinEncoderThatTakesOver` is expected to fail. [Entry](bugs/fallback_has_other_numbers.md) |
 | K35, it skips some while its publisher restarts | Not a bug | `HandoverTest.numbersThatAnEncoderSkipsWhileItsPublisherRestartsStayItsOwn` passed with no change to the numbering. |
 | K36, `append_list` | Impossible | The fallback gives one segment the count 1 and later 0, and the gateway may not change a count. No playlist agrees with both, and the gateway does not write the fallback's. Leaving out a tag before the very first segment would agree with ffmpeg later, and disagree for good with an encoder that counts it. Its test stays expected to fail. [Entry](bugs/fallback_has_other_discontinuity_count.md) |
-| K36, playlists' counts differ for good | Fixed for three triggers | A new rung, one that returns, and a doubled tag; [entry](bugs/new_rung_counts_from_zero.md). A changing key and a full window were not reached. |
-| K37 | Two initialisations and a second map: fixed. An order that the old index never stored: not reached. | `StretchesTest`. [Entry](bugs/earlier_title_has_first_initialization.md) |
+| K36, playlists' counts differ for good | Fixed for three triggers | A new rung, one that returns, and a doubled tag; [entry](bugs/new_rung_counts_from_zero.md). A changing key and a full window are no bugs: in `EncodersCountsTest` every segment keeps the encoder's numbers. |
+| K37 | Two initialisations, a second map and an HLS order that the old index never stored: fixed. That order in DASH: open. | `StretchesTest`. [Entry](bugs/earlier_title_has_first_initialization.md), [and the order's](bugs/earlier_title_loses_repeats.md) |
 | K38 | Fixed, for what is published from now on | `RandomLaddersTest`. [Entry](bugs/unsampled_rungs_are_mixed.md) |
 | K39 | Fixed | `HandoverTest.aPublisherThatIsCutOffEndsNothingUntilControlOrEveryKeeperAnswers`; [entry](bugs/cut_off_site_ends_programme.md), which says what no publisher can tell |
 | K40 | Fixed | `ChannelTest.aPausedStandbyWaitsForTheNamesNextChannelUnlessItsOwnWasUnpublished`; [entry](bugs/paused_standby_takes_new_channel.md) |
