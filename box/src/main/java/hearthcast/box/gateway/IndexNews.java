@@ -39,6 +39,7 @@ final class IndexNews {
     private int sequence = -1;
     private long arrivedNs;
     private volatile long publishedNs;
+    private int dated = -1;
 
     /** From the publisher's calendar to this clock, for the promptest index since a shard last vouched for one. */
     private long leastAgeNs = Long.MAX_VALUE;
@@ -106,6 +107,7 @@ final class IndexNews {
                 ? indexes.apply(arrival.fetched, contents, number - sequence)
                 : indexes.read(arrival.fetched);
         if (read == null) {
+            date(arrival.fetched.segment());
             return readWhole(number, patience);
         }
         long ageNs = arrival.atNs - TimeUnit.MILLISECONDS.toNanos(read.index().writtenMs());
@@ -126,11 +128,20 @@ final class IndexNews {
     }
 
     private Contents keep(long segment, Contents read) throws InterruptedException {
-        Duration age = Segments.await(fetcher.newestFor(segment));
-        publishedNs = clockNs.getAsLong() - age.toNanos();
+        date(segment);
         sequence = SegmentKey.sequence(segment);
         contents = read;
         return read;
+    }
+
+    /** A delta and its whole index are published together, and the home may know the age of only one. */
+    private void date(long segment) throws InterruptedException {
+        Duration age = Segments.await(fetcher.newestFor(segment));
+        long atNs = clockNs.getAsLong() - age.toNanos();
+        if (SegmentKey.sequence(segment) != dated || atNs - publishedNs < 0) {
+            dated = SegmentKey.sequence(segment);
+            publishedNs = atNs;
+        }
     }
 
     private Contents readWhole(int least, Patience patience) throws Unavailable, InterruptedException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.box.playback.MemoryCluster;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -117,7 +118,9 @@ class OpenTitleTest {
         for (int count = 495; count < 505; count++) {
             publish(stream, playlist, count);
         }
+        cluster.stillFor = key -> Duration.ofSeconds(SegmentKey.track(key) == TrackLayout.DELTA_TRACK ? 30 : 0);
         assertThat(open.currentIndex(new Patience(), false).index().files()).hasSize(504);
+        assertThat(open.indexAge()).hasSeconds(30);
 
         // As a publisher of 0.4.0 goes on, with no deltas.
         cluster.stored.put(newestWhole().getKey() + 1, INDEX);

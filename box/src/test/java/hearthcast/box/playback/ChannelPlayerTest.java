@@ -430,7 +430,7 @@ class ChannelPlayerTest extends ChannelStage {
     void aHomesFirstPlayerGetsTheDeepWindowIfItTunesInDuringAnOutage() throws Exception {
         entry = "top.mpd";
         goOnAir();
-        cluster.stillFor = Duration.ofMinutes(10);
+        cluster.stillFor = _ -> Duration.ofMinutes(10);
 
         assertThat(mpd("User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN))
                 .contains("PT86400S", "<Period duration=");

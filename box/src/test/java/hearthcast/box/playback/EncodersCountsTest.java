@@ -10,9 +10,6 @@ import org.junit.jupiter.api.Test;
 
 /** A fallback has the encoder's numbers, so a playlist that the publisher has to write anew must keep them. */
 class EncodersCountsTest extends ChannelStage {
-    private static final String HEAD =
-            "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n";
-
     @Test
     void aKeyThatChangesUnderItsNameRenumbersNothing() throws Exception {
         for (int newest = 0; newest < 12; newest++) {
@@ -53,7 +50,10 @@ class EncodersCountsTest extends ChannelStage {
 
     /** Every third segment follows a discontinuity. */
     private String list(int first, int last, String tags) throws IOException {
-        StringBuilder text = new StringBuilder(HEAD.formatted(first, 7 + first / 3)).append(tags);
+        StringBuilder text = new StringBuilder(
+                        "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n"
+                                .formatted(first, 7 + first / 3))
+                .append(tags);
         for (int number = first; number <= last; number++) {
             text.append(number % 3 == 2 ? "#EXT-X-DISCONTINUITY\n" : "")
                     .append("#EXTINF:2,\n%d.ts\n".formatted(number));

@@ -47,6 +47,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -107,7 +108,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile int crashedUnder = -1;
 
     public volatile boolean isRestarting;
-    public volatile Duration stillFor = Duration.ZERO;
+    public volatile LongFunction<Duration> stillFor = _ -> Duration.ZERO;
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
     public volatile boolean isRevoked;
@@ -393,7 +394,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     @Override
     public CompletableFuture<Duration> newestFor(long segment) {
-        return CompletableFuture.completedFuture(stillFor);
+        return CompletableFuture.completedFuture(stillFor.apply(segment));
     }
 
     @Override

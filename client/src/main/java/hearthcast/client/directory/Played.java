@@ -13,6 +13,8 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -210,13 +212,25 @@ public final class Played {
             }
         } catch (IOException | BadInput failure) {
             // A scheduler whose port is closed has died, and its counts with it.
-            if (failure.getCause() instanceof ConnectException && unanswered.remove(scheduler, old)) {
+            if (failure.getCause() instanceof ConnectException
+                    && isClosed(scheduler)
+                    && unanswered.remove(scheduler, old)) {
                 addReported(old.report, -1);
             }
             return false;
         }
         unanswered.remove(scheduler, old);
         return true;
+    }
+
+    /** The HTTP client fails in the same way where there is no route, which says nothing of the scheduler. */
+    private static boolean isClosed(URI scheduler) {
+        try (Socket probe = new Socket()) {
+            probe.connect(new InetSocketAddress(scheduler.getHost(), scheduler.getPort()), (int) TIMEOUT.toMillis());
+            return false;
+        } catch (IOException failure) {
+            return failure instanceof ConnectException;
+        }
     }
 
     private static byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {

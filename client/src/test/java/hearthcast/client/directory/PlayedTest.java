@@ -28,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlayedTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -36,12 +37,12 @@ class PlayedTest {
 
     @Test
     void aReportThatAPausedSchedulerMayYetReadIsNotSentAgain() throws Exception {
-        assertThat(reportAfterOneThatTimedOut(false).counts()).containsEntry(Played.Count.PEER, 5L);
+        assertThat(reportAfterOneThatTimedOut(false, false).counts()).containsEntry(Played.Count.PEER, 5L);
     }
 
     @Test
     void aReportThatItsSchedulerNeverReadIsCountedByAnother() throws Exception {
-        assertThat(reportAfterOneThatTimedOut(true).counts()).containsEntry(Played.Count.PEER, 1_005L);
+        assertThat(reportAfterOneThatTimedOut(false, true).counts()).containsEntry(Played.Count.PEER, 1_005L);
     }
 
     @ParameterizedTest
@@ -77,6 +78,14 @@ class PlayedTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "to its home, it is like one that died without reading",
+            withExceptions = AssertionError.class)
+    void aReportThatASchedulerReadBeforeItDiedIsNotCountedByAnother() throws Exception {
+        assertThat(reportAfterOneThatTimedOut(true, true).counts()).containsEntry(Played.Count.PEER, 5L);
+    }
+
+    @Test
     void reportsWithoutANumberAllCount() {
         Played counted = new Played();
         byte[] body = "{\"home\":1,\"epoch\":0,\"counts\":{\"PEER\":7},\"editions\":[]}".getBytes(UTF_8);
@@ -95,7 +104,7 @@ class PlayedTest {
     }
 
     /** The first is of 1,000 bytes, and 5 more are played before the second. */
-    private static Played.Report reportAfterOneThatTimedOut(boolean isKilled) throws Exception {
+    private static Played.Report reportAfterOneThatTimedOut(boolean isRead, boolean isKilled) throws Exception {
         Played played = new Played();
         List<Played.Report> heard = new CopyOnWriteArrayList<>();
         HttpServer well = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> {
@@ -110,6 +119,13 @@ class PlayedTest {
                     client.withTimeout(Duration.ofMillis(100)), Hosts.url(LOOPBACK, paused.getLocalPort()), ME, null);
             played.add(Played.Count.PEER, 5);
 
+            if (isRead) {
+                try (var connection = paused.accept()) {
+                    var _ = connection
+                            .getInputStream()
+                            .readNBytes(connection.getInputStream().available());
+                }
+            }
             if (isKilled) {
                 paused.close();
             }
