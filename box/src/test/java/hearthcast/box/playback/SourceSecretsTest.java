@@ -511,15 +511,15 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a", "ab", "abc"})
-    void soIsAPlayReadyHeader(String path) {
-        String header = "<WRMHEADER><LA_URL>https://drm.example/" + path + "?token=opensesame</LA_URL></WRMHEADER>";
+    @CsvSource({"a, opensesame", "ab, opensesame", "abc, opensesame", "a, open%2Bsesame%3D"})
+    void soIsAPlayReadyHeader(String path, String token) {
+        String header = "<WRMHEADER><LA_URL>https://drm.example/" + path + "?token=" + token + "</LA_URL></WRMHEADER>";
         serve(playlist(
                 "#EXT-X-KEY:METHOD=SAMPLE-AES,KEYFORMAT=\"com.microsoft.playready\",URI=\"data:text/plain;charset=UTF-16;base64,"
                         + Base64.getEncoder().encodeToString(header.getBytes(UTF_16LE)) + "\"\n",
                 "a.ts"));
 
-        assertThatThrownBy(() -> publish(new Edition(input("/v.m3u8?token=opensesame"))))
+        assertThatThrownBy(() -> publish(new Edition(input("/v.m3u8?token=" + token))))
                 .hasMessageContaining("repeats a credential");
     }
 

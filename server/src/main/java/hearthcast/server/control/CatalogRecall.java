@@ -40,7 +40,8 @@ record CatalogRecall(ControlLog log, Listing theirs, ControlState.View ours, lon
                 theirs.catalog().titles().stream()
                         .filter(title -> !theirs.isCurrent(title)
                                 || named.getOrDefault(title.name(), title).id() != title.id())
-                        .filter(edition -> !log.state().losses().isPublishedSince(edition.id(), since)),
+                        .filter(edition -> !log.state().losses().isPublishedSince(edition.id(), since))
+                        .filter(edition -> !log.state().losses().isUnpublishedSince(edition.name(), since)),
                 Command.KeepPlayable::new);
         commit(
                 Stream.concat(

@@ -231,7 +231,7 @@ final class SourceTokens {
         if (isCredential(name)
                 ? value.length() >= LEAST_CHARS
                 : isGiven && isPrivate && value.length() >= LEAST_UNNAMED_CHARS && !isTime(value)) {
-            spellings.add(written);
+            spellings.addAll(spellingsOf(written));
             spellings.addAll(spellingsOf(value));
         } else if (isPrivate
                 && SURE_CREDENTIAL.matcher(name).find()

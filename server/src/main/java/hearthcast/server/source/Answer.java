@@ -152,6 +152,7 @@ final class Answer implements AutoCloseable {
         InputStream body = new BufferedInputStream(decoded);
         body.mark(Format.MAX_HEAD_BYTES);
         if (extent().start == 0 && !isAccepted(body, role)) {
+            response.onFailure().run();
             throw new ErrorPage(role);
         }
         body.reset();
@@ -251,6 +252,7 @@ final class Answer implements AutoCloseable {
                 arrived.addAndGet(Math.max(0, count));
                 return count;
             } catch (IOException e) {
+                response.onFailure().run();
                 throw new IOException(
                         tooSlow ? "the answer stalled, or came too slowly" : "the answer was cut short", e);
             }

@@ -118,7 +118,11 @@ final class WebClient {
             }
             answer.close();
             if (!REDIRECTS.contains(status) || answer.header("Location").isEmpty()) {
-                throw failure(answer);
+                IOException failure = failure(answer);
+                if (failure instanceof Busy) {
+                    response.onFailure().run();
+                }
+                throw failure;
             }
             url = Urls.resolve(url, new String(answer.header("Location").getBytes(ISO_8859_1), UTF_8));
             if (url == null) {

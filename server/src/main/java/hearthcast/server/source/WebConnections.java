@@ -80,8 +80,9 @@ final class WebConnections {
      * An answer whose head has come.
      *
      * @param exchange any thread may cancel it, which closes the connection unless the body has been read to its end
+     * @param onFailure has its address tried last from then on
      */
-    record Opened(URI url, HttpResponse head, InputStream body, Cancellable exchange) {
+    record Opened(URI url, HttpResponse head, InputStream body, Cancellable exchange, Runnable onFailure) {
         List<String> headers(String name) {
             return valuesOf(head, name);
         }
@@ -151,6 +152,7 @@ final class WebConnections {
             HttpGet request = new HttpGet(url);
             request.setAuthority(new URIAuthority(url.getHost(), port == usualPort ? -1 : port));
             headers.forEach(request::setHeader);
+            Runnable onFailure = () -> failed.put(address, failures.incrementAndGet());
             try {
                 ClassicHttpResponse head = await(() -> client.executeOpen(address, request, null), deadlineNs);
                 return new Opened(
@@ -159,13 +161,14 @@ final class WebConnections {
                         head.getEntity() == null
                                 ? InputStream.nullInputStream()
                                 : head.getEntity().getContent(),
-                        request);
+                        request,
+                        onFailure);
             } catch (IOException e) {
                 request.cancel();
+                onFailure.run();
                 if (e instanceof InterruptedIOException) {
                     throw e;
                 }
-                failed.put(address, failures.incrementAndGet());
                 failure = Objects.requireNonNullElse(failure, e);
                 if (System.nanoTime() - deadlineNs >= 0) {
                     break;

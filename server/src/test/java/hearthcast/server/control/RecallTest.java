@@ -716,6 +716,28 @@ class RecallTest {
     }
 
     @Test
+    void norOfOneThatHasBeenPublishedAgainSince() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.unpublish("film");
+        Nonce nonce = new Nonce(1, 2);
+        long version = control.commit(TestCluster.title(control.begin("film", "", false, nonce), "film")
+                .withNonce(nonce));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.catalog().titles()).extracting(Title::id).hasSize(1).doesNotContain(0, 1);
+    }
+
+    @Test
     void aServerThatWasAddedAfterTheBackupIsAwaitedUntilAnApplyLeavesItOut() throws Exception {
         ClusterSpec all = cluster.dir().spec();
         String toml = ClusterFile.write(all);

@@ -2,6 +2,7 @@ package hearthcast.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import hearthcast.server.format.FileRole;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only a JVM of its own can be given a file of hosts. */
 @EnabledOnOs(OS.LINUX)
@@ -62,6 +65,29 @@ class SecondAddressTest {
             assertThat(read("127.0.0.2 cdn.invalid\n127.0.0.1 cdn.invalid\n", failing.getLocalPort()))
                     .isZero();
             assertThat(laterCalls).hasValue(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"503, 1", "200, 1000"})
+    void soIsOneThatAnswersWithAnErrorOrBreaksOff(int status, int length) throws Exception {
+        try (Cdn cdn = new Cdn()) {
+            int port = cdn.url("").getPort();
+            cdn.script = _ -> Cdn.ok("video");
+            HttpServer sick = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), port), 0);
+            sick.createContext("/", exchange -> {
+                exchange.sendResponseHeaders(status, length);
+                exchange.getResponseBody().write(1);
+                exchange.getResponseBody().flush();
+                exchange.getResponseBody().close();
+            });
+            sick.start();
+            try {
+                assertThat(read("127.0.0.2 cdn.invalid\n127.0.0.1 cdn.invalid\n", port))
+                        .isZero();
+            } finally {
+                sick.stop(0);
+            }
         }
     }
 
