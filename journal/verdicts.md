@@ -94,7 +94,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K49, a sound shard blamed | fixed | `OriginOutageTest.anOriginThatWasCutOffBlamesOnlyAShardThatStaysSilent`; [entry](bugs/lone_origin_blames_shards.md) |
 | K49, `UNAVAILABLE`; an idle leader's disk | not reached | |
 | K50, pay over playback | Not a bug | Verified bytes are paid whether or not they are played (docs/ledger.md). On a starved machine, the audit's `drill` had 18,797 acknowledgements, and each receipt was for just what its holder proved. |
-| K50, a lost report; bytes that no player got | Fixed | `PlayedTest`, [entry](bugs/lost_report_is_never_counted.md); `PilotTest`, [entry](bugs/played_figures_are_inexact.md) |
+| K50, a lost report; bytes that no player got | Fixed, unless the report's scheduler dies without reading it: impossible | A home cannot tell that from one that counted it and died. `PlayedTest`, [entry](bugs/lost_report_is_never_counted.md); `PilotTest`, [entry](bugs/played_figures_are_inexact.md) |
 | K50, a cut between rows; a host left out | Fixed | `CutRecordTest`; [the entry](bugs/check_passes_cut_between_rows.md) |
 | K51, K139 | Fixed | `SourceSecretsTest.aPrivateSourcesKeyIsCopiedOnlyIfAsked`, `soIsAPublicOnesSinceItsSourceMayAdmitThePublisherByItsAddress`. [Entry](bugs/public_key_guarded_by_address.md) |
 | K52 | Fixed, but for the README's row | `SourceSecretsTest.aCredentialThatTheSourceRepeatsReachesNoHome`, `norDoesAShortOneOrOneThatTheSourceGave`. [Entry](bugs/session_token_reaches_homes.md) |

@@ -5,12 +5,13 @@
 **Cause.** Reports had no number, so one that timed out was [taken as heard](played_counted_twice.md).
 
 **Fix.** Reports are numbered, and a scheduler remembers each home's last number. A home repeats an unanswered report to that scheduler alone, after each poll and off the polling thread.
-If the port is closed, the scheduler has died with its counts, and the bytes go into the next report to another. So schedulers need not agree on anything, as was first thought.
+A repeat says how old it is, and a scheduler that has started since does not count it.
 
-**What no home can know.** A scheduler that stays silent for 30 minutes may have counted the report, which is then taken as heard. One that counts a report, is scraped, and dies without ever answering has it counted twice in that scraper's history. The figures pay nobody. That case is new with this fix, and expected to fail in `PlayedTest`. The fix stays, since a scheduler that hangs or is cut off before it is killed is the commoner fault.
+**Tried, and undone.** At first, a closed port sent the bytes on to another scheduler, and a restarted one counted the repeat. A model tester of the fix read that both count twice if only the answer was lost,
+and that the JDK's client says the same of a missing route as of a closed port. Savings are better understated.
 
-**A mistake in the first version.** The JDK's client throws `ConnectException` for a missing route too, so an offline home took its scheduler for dead. A model tester of the fix wrote a case for that. A plain socket now has to be refused as well. No unit test shows this, since it takes a firewall.
+**What no home can know** is whether a scheduler that died, or stays silent for 30 minutes, had counted the report. It is then taken as heard. The figures pay nobody.
 
 **Cost.** A scheduler keeps 16 bytes and a hash table's slack for each home that has played in the last hour, twice over at most.
 
-**Tests.** `PlayedTest`. Its expected failure asked the opposite of its other test, of one and the same paused scheduler. It now kills that scheduler, and asserts what it did.
+**Tests.** `PlayedTest`. Its expected failure asked the opposite of its other test, of one and the same paused scheduler. It now kills that scheduler, and is still expected to fail. `aReportCountsOnceWhetherItOrItsAnswerWasLost` shows the fix.

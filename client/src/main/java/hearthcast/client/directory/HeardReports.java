@@ -13,14 +13,21 @@ final class HeardReports {
 
     private Long2LongHashMap latest = new Long2LongHashMap(0);
     private Long2LongHashMap earlier = new Long2LongHashMap(0);
+    private final long startedNs;
     private long sinceNs;
 
+    HeardReports(long nowNs) {
+        startedNs = nowNs;
+        sinceNs = nowNs;
+    }
+
     /** @param number 0 from a home that does not number its reports, and repeats none */
-    synchronized boolean isNew(long home, long number, long nowNs) {
+    synchronized boolean isNew(long home, long number, long ageMs, long nowNs) {
         if (number <= 0) {
             return true;
-        } else if (latest.isEmpty()) {
-            sinceNs = nowNs;
+        } else if (ageMs > (nowNs - startedNs) / 1_000_000) {
+            // An earlier start may have counted it, and savings are better understated.
+            return false;
         } else if (nowNs - sinceNs > KEPT.toNanos()) {
             earlier = latest;
             latest = new Long2LongHashMap(0);

@@ -12,9 +12,6 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -72,11 +69,12 @@ public final class Played {
         }
     }
 
-    /** A repeat has the same number, which is 0 from homes before 0.6.0. The editions are replaced ones that were played from the home's own cache. */
+    /** A repeat has an age, and the same number, which is 0 from homes before 0.6.0. The editions are replaced ones that were played from the home's own cache. */
     public record Report(
             long home,
             int epoch,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Long number,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Long ageMs,
             Map<Count, Long> counts,
             List<Integer> editions,
 
@@ -101,7 +99,7 @@ public final class Played {
     private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
 
     private final AtomicLongArray reported = new AtomicLongArray(Count.values().length);
-    private final HeardReports heard = new HeardReports();
+    private final HeardReports heard = new HeardReports(System.nanoTime());
 
     /** A report that timed out. Its scheduler may have counted it, or may yet, so only that one is sent it again. */
     private record Unanswered(Report report, long sentNs) {}
@@ -165,17 +163,18 @@ public final class Played {
         if (inUse.isEmpty() && news.values().stream().noneMatch(amount -> amount > 0) && !hasMovedTo(scheduler)) {
             return true;
         }
-        Report report = new Report(me.id(), me.epoch(), ++number, news, inUse, tallies);
+        Report report = new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies);
+        long sentNs = System.nanoTime();
         try {
             byte[] tally = send(client, scheduler, me, report);
             tallies = tally.length == 0 || !hasNews() ? List.of() : List.of(Json.MAPPER.readValue(tally, Tally.class));
             toldLast = scheduler;
             inUse.forEach(editions::remove);
-            addReported(report, 1);
+            addReported(report);
             return true;
         } catch (HttpTimeoutException late) {
-            addReported(report, 1);
-            unanswered.put(scheduler, new Unanswered(report, System.nanoTime()));
+            addReported(report);
+            unanswered.put(scheduler, new Unanswered(report, sentNs));
             return false;
         } catch (IOException | BadInput unheard) {
             return false;
@@ -201,36 +200,27 @@ public final class Played {
         if (old == null) {
             return true;
         }
+        long ageMs = Duration.ofNanos(System.nanoTime() - old.sentNs).toMillis();
         try {
-            if (System.nanoTime() - old.sentNs
-                    < HeardReports.KEPT.minus(TIMEOUT).toNanos()) {
+            if (ageMs < HeardReports.KEPT.toMillis()) {
                 send(
                         client,
                         scheduler,
                         me,
-                        new Report(me.id(), me.epoch(), old.report.number, old.report.counts, List.of(), List.of()));
+                        new Report(
+                                me.id(),
+                                me.epoch(),
+                                old.report.number,
+                                ageMs,
+                                old.report.counts,
+                                List.of(),
+                                List.of()));
             }
         } catch (IOException | BadInput failure) {
-            // A scheduler whose port is closed has died, and its counts with it.
-            if (failure.getCause() instanceof ConnectException
-                    && isClosed(scheduler)
-                    && unanswered.remove(scheduler, old)) {
-                addReported(old.report, -1);
-            }
             return false;
         }
         unanswered.remove(scheduler, old);
         return true;
-    }
-
-    /** The HTTP client fails in the same way where there is no route, which says nothing of the scheduler. */
-    private static boolean isClosed(URI scheduler) {
-        try (Socket probe = new Socket()) {
-            probe.connect(new InetSocketAddress(scheduler.getHost(), scheduler.getPort()), (int) TIMEOUT.toMillis());
-            return false;
-        } catch (IOException failure) {
-            return failure instanceof ConnectException;
-        }
     }
 
     private static byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {
@@ -238,8 +228,8 @@ public final class Played {
         return client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
     }
 
-    private void addReported(Report report, int sign) {
-        report.counts.forEach((count, amount) -> reported.addAndGet(count.ordinal(), sign * amount));
+    private void addReported(Report report) {
+        report.counts.forEach((count, amount) -> reported.addAndGet(count.ordinal(), amount));
     }
 
     /** The last scheduler may have died, and its tally should not wait for this home to play again. */
@@ -261,7 +251,7 @@ public final class Played {
                 || report.counts.values().stream().anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
             throw new BadInput("this is no report from an enrolled home");
         }
-        if (heard.isNew(report.home, report.number, System.nanoTime())) {
+        if (heard.isNew(report.home, report.number, report.ageMs, System.nanoTime())) {
             report.counts.forEach(this::add);
         }
         return report.editions.stream().filter(Objects::nonNull).toList();

@@ -37,12 +37,15 @@ class PlayedTest {
 
     @Test
     void aReportThatAPausedSchedulerMayYetReadIsNotSentAgain() throws Exception {
-        assertThat(reportAfterOneThatTimedOut(false, false).counts()).containsEntry(Played.Count.PEER, 5L);
+        assertThat(reportAfterOneThatTimedOut(false).counts()).containsEntry(Played.Count.PEER, 5L);
     }
 
     @Test
+    @ExpectedToFail(
+            value = "to its home, the dead scheduler may have counted it",
+            withExceptions = AssertionError.class)
     void aReportThatItsSchedulerNeverReadIsCountedByAnother() throws Exception {
-        assertThat(reportAfterOneThatTimedOut(false, true).counts()).containsEntry(Played.Count.PEER, 1_005L);
+        assertThat(reportAfterOneThatTimedOut(true).counts()).containsEntry(Played.Count.PEER, 1_005L);
     }
 
     @ParameterizedTest
@@ -78,11 +81,11 @@ class PlayedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "to its home, it is like one that died without reading",
-            withExceptions = AssertionError.class)
-    void aReportThatASchedulerReadBeforeItDiedIsNotCountedByAnother() throws Exception {
-        assertThat(reportAfterOneThatTimedOut(true, true).counts()).containsEntry(Played.Count.PEER, 5L);
+    void aRestartedSchedulerCountsNoRepeatOfWhatItsLastStartMayHaveCounted() {
+        Played counted = new Played();
+        var repeat = new Played.Report(1, 0, 1L << 40, 1_200_000L, Map.of(Played.Count.PEER, 7L), List.of(), List.of());
+        collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
+        assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);
     }
 
     @Test
@@ -104,7 +107,7 @@ class PlayedTest {
     }
 
     /** The first is of 1,000 bytes, and 5 more are played before the second. */
-    private static Played.Report reportAfterOneThatTimedOut(boolean isRead, boolean isKilled) throws Exception {
+    private static Played.Report reportAfterOneThatTimedOut(boolean isKilled) throws Exception {
         Played played = new Played();
         List<Played.Report> heard = new CopyOnWriteArrayList<>();
         HttpServer well = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> {
@@ -119,13 +122,6 @@ class PlayedTest {
                     client.withTimeout(Duration.ofMillis(100)), Hosts.url(LOOPBACK, paused.getLocalPort()), ME, null);
             played.add(Played.Count.PEER, 5);
 
-            if (isRead) {
-                try (var connection = paused.accept()) {
-                    var _ = connection
-                            .getInputStream()
-                            .readNBytes(connection.getInputStream().available());
-                }
-            }
             if (isKilled) {
                 paused.close();
             }

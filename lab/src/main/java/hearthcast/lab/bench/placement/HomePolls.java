@@ -77,6 +77,7 @@ final class HomePolls {
                 me.id(),
                 me.epoch(),
                 ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                0L,
                 counts,
                 List.of(),
                 List.of()));
