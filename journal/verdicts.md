@@ -151,7 +151,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K91 | One cause fixed; still open | `CatchUpOutageTest`. On real processes the fallback was withdrawn 1 s after `set` returned, and still took one request. [Entry](bugs/fallback_is_offered_in_a_shortage.md) |
 | K92, a jump back | fixed | `AllowanceTest.aCalendarThatJumpsBackDoesNotHideAWriteThatHangs`; [entry](bugs/jump_back_hides_stuck_count.md) |
 | K92, both calendars wrong | impossible | The box has [no other source of the date](bugs/lagging_calendar_resets_limit.md). |
-| K94 | Open, as before; no new try | `SearchTest.twoOrdinaryWorldsMeetTheMarks` still fails, as expected. [Earlier tries](bugs/worlds_collapse.md). |
+| K94 | Open after one more small try | Copying during an outage gained nothing. `SearchTest.twoOrdinaryWorldsMeetTheMarks` is expected to fail. [The tries](bugs/worlds_collapse.md). |
 | K95 | Fixed behind short queues; open behind one of 2 s | [The entry](bugs/sudden_squeeze_refuses_all.md) |
 | K96 | Not reproduced | `double-storm` at a fortieth, with half its live crowd and without its outages, refused 231 of 36,177 requests for `library` and 186 for `gateway`. The outages were not run. |
 | K97 | Not reproduced, up to a sixth of the region | [The entry](bugs/region_keeps_refusing.md) |

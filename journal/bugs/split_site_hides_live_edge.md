@@ -21,3 +21,4 @@ A shard that has just restarted still dates an old edge from when it first hears
 A paused player then cannot get a playlist that it missed. With many origins and a keeper down, a probe may ask all of them.
 
 **Tests.** `CutOffServersTest.theSmallSideOfASplitNeitherDeniesASegmentNorTakesAnOldOneForTheNewest`, seen to fail first. Two beside it, and one in `OpenTitleTest`, pin the rest.
+The tester's case held on real processes, once with three origins and once with two. No real player was tried.
