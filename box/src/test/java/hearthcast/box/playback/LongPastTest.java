@@ -72,6 +72,29 @@ class LongPastTest extends ChannelStage {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"s.ts?n=$1&r=", "s$1.ts?r="})
+    void soDoThoseOfRungsThatOnlyAQueryTellsApart(String uri) throws Exception {
+        var named = cdn.script;
+        cdn.script = ask -> Cdn.ok(
+                switch (ask.name()) {
+                    case "v.m3u8" ->
+                        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2000\nb.m3u8\n";
+                    case "a.m3u8", "b.m3u8" ->
+                        named.apply(ask)
+                                .body()
+                                .replaceAll("s([0-9]+)\\.ts", uri + ask.name().charAt(0));
+                    default -> Cdn.media(ask.name() + ask.query());
+                });
+        replacePublisher(false);
+        pass(5 * STEP_MS);
+        List<String> promised = List.of(uris("a.m3u8").get(40), uris("b.m3u8").get(40));
+        grow(10);
+
+        assertThat(cluster.text("tv/" + promised.getFirst())).contains("40").endsWith("r=a");
+        assertThat(cluster.text("tv/" + promised.getLast())).contains("40").endsWith("r=b");
+    }
+
     @Test
     void soDoesAGapAmongThem() throws Exception {
         made = 5;
@@ -91,7 +114,11 @@ class LongPastTest extends ChannelStage {
     }
 
     private List<String> uris() throws Exception {
-        return text("v.m3u8").lines().filter(line -> !line.startsWith("#")).toList();
+        return uris("v.m3u8");
+    }
+
+    private List<String> uris(String playlist) throws Exception {
+        return text(playlist).lines().filter(line -> !line.startsWith("#")).toList();
     }
 
     @Test

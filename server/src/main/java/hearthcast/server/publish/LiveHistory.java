@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.LiveTrack.Taken;
 import hearthcast.server.publish.PackageFiles.Content;
@@ -128,19 +129,25 @@ final class LiveHistory {
 
     /**
      * Files that differ only in their queries share a path, and get their versions as they are read. A promise cannot wait for
-     * that, so its name begins with the number of its file's first segment.
+     * that, so its name begins with its track and the number of its file's first segment. Its namesakes may be in other playlists.
      */
-    private static Map<URI, String> prefixesOfNamesakes(long first, List<Segment> listed) {
+    private Map<URI, String> prefixesOfNamesakes(long first, List<Segment> listed) {
         Map<String, Map<URI, String>> byPath = new HashMap<>();
         for (int i = 0; i < listed.size(); i++) {
             Reference file = listed.get(i).reference();
             if (file != null && file.url() != null) {
                 byPath.computeIfAbsent(file.path(), _ -> new HashMap<>())
-                        .putIfAbsent(file.url(), "hearthcast-" + (first + i) + "-");
+                        .putIfAbsent(file.url(), "hearthcast-" + track.track() + "-" + (first + i) + "-");
             }
         }
         Map<URI, String> prefixes = new HashMap<>();
-        byPath.values().stream().filter(namesakes -> namesakes.size() > 1).forEach(prefixes::putAll);
+        byPath.forEach((path, files) -> {
+            boolean mayBeChosen =
+                    TrackLayout.hasOwnNames(path) && files.keySet().stream().anyMatch(url -> url.getRawQuery() != null);
+            if (files.size() > 1 || mayBeChosen) {
+                prefixes.putAll(files);
+            }
+        });
         return prefixes;
     }
 

@@ -46,14 +46,21 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuil
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
 import org.apache.hc.core5.concurrent.Cancellable;
+import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.HttpMessage;
+import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.io.DefaultHttpResponseParserFactory;
+import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
+import org.apache.hc.core5.http.io.HttpClientConnection;
+import org.apache.hc.core5.http.io.HttpResponseInformationCallback;
+import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.net.URIAuthority;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
@@ -88,6 +95,43 @@ final class WebConnections {
         }
     }
 
+    /** A kept connection has bytes that nobody asked for, such as the 408 with which a server closed it. */
+    private static final class Spoiled extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private static final class Sender extends HttpRequestExecutor {
+        @Override
+        public ClassicHttpResponse execute(
+                ClassicHttpRequest request,
+                HttpClientConnection connection,
+                HttpResponseInformationCallback interim,
+                HttpContext context)
+                throws IOException, HttpException {
+            if (connection.isDataAvailable(Timeout.ONE_MILLISECOND)
+                    && connection.getEndpointDetails().getRequestCount() > 0) {
+                throw new Spoiled();
+            }
+            return super.execute(request, connection, interim, context);
+        }
+    }
+
+    /** A server may close a connection just as it is used again. One that fails is dropped, so the spoiled run out. */
+    private static final class Retries extends DefaultHttpRequestRetryStrategy {
+        Retries() {
+            super(
+                    1,
+                    TimeValue.ZERO_MILLISECONDS,
+                    List.of(ConnectException.class, SSLHandshakeException.class),
+                    List.of());
+        }
+
+        @Override
+        public boolean retryRequest(HttpRequest request, IOException failure, int tries, HttpContext context) {
+            return failure instanceof Spoiled || super.retryRequest(request, failure, tries, context);
+        }
+    }
+
     private final CloseableHttpClient client;
     private final AtomicLong failures = new AtomicLong();
 
@@ -114,13 +158,8 @@ final class WebConnections {
         client = HttpClients.custom()
                 .setConnectionManager(pool.build())
                 .evictIdleConnections(TimeValue.ofSeconds(30))
-                // A server may close a connection just as it is used again.
-                .setRetryStrategy(
-                        new DefaultHttpRequestRetryStrategy(
-                                1,
-                                TimeValue.ZERO_MILLISECONDS,
-                                List.of(ConnectException.class, SSLHandshakeException.class),
-                                List.of()) {})
+                .setRequestExecutor(new Sender())
+                .setRetryStrategy(new Retries())
                 .setDefaultRequestConfig(RequestConfig.custom()
                         .setProtocolUpgradeEnabled(false)
                         .setAuthenticationEnabled(false)
