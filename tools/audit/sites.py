@@ -108,7 +108,9 @@ class Story:
         self.start([node for site in self.sites for node in site.nodes])
         cluster.repeat(SEGMENT_S, self.channel.encode)
         self.channel.publish()
-        self.start(self.boxes + self.homes)
+        # Preheating needs boxes at two shards, and the second and third ids lead to different ones.
+        for nodes in self.homes[:1], self.boxes, self.homes[1:]:
+            self.start(nodes)
         cluster.command("publish", write_package(cluster.out / "film", 1), "--title", "film", "--preheat")
         for home in self.homes:
             with home.inside():
