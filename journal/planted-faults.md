@@ -9,7 +9,7 @@ A model read the checks of 0.5.0, and listed those that were blind or had been l
 | T9 | A total's earlier leases | A record with a proved lease that was never held | The same |
 | T10 | A total lost before it is sent | A record in which a box drops one | The same |
 | T11 | A real origin's share moving | An origin keeps its share after its lease; control never reviews shares; it does not wait for most of control | `MovingShareTest` for the first two; `LeasedCapTest.aShareStaysPut...`, with 1,600,000 usable of 1,200,000. |
-| T11 | What the other sites really send | Made-up records in which they claim the whole cap and send 65% of it | The audit's `shares_move`, in `tools/test_tools.py` |
+| T11 | What the other sites really send | Made-up records in which they claim the whole cap and send 65% of it | The audit's `shares_move`, in `tools/test_tools.py`. It also noticed a real record whose bytes were cut by a third; unspoiled, that had 81% and 79%. |
 | T12 | Datagrams and the directory under the cap | An origin sends each datagram for a shard 300 times, and pays for one | `DrillTest.livePlaylistsStayFresh...`: 3,758,000 bytes in a second, for 3,750,000 |
 | T12 | Placement | Each reply to a home but a welcome is sent 30 times, and counted once | The same drill, with 1.21 of the cap; 0.96 without the fault |
 | T12 | Control's directory | Schedulers refuse homes the directory, and control ignores its share and pads every fifth reply to 500 KB | The same drill, with 1.32 of the cap |
@@ -52,4 +52,5 @@ A model read the checks of 0.5.0, and listed those that were blind or had been l
 - Placement is 0.3% of that drill's cap, and the limiters leave 4% unused. So a first fault, which repeated only the datagrams that are no replies, passed, and so would an origin that made no room for placement at all.
 - The audit ran on 32 cores with a load of 300 to 600. In `drill` every rule held but `complete`, since two kills hit nothing. In `routers` timers were 4 s late, neither control nor the ledger kept a leader, no receipt was acknowledged, and five rules were broken or unproven.
   `gateways` stopped when a ledger replica was not ready in 60 s. Its automatic stream was then run alone, and held. All three need a run on a calm machine.
+- `sites` twice stopped in its set-up: both boxes had joined one shard of three, so preheating could not end. They now enrol in an order that parts them. In the one run after that, at a load of up to 450, every rule held but `ends_in_time`, with eight violations. The five that it printed were refusals after 7.5 to 8.6 s. That looks like [a starved box](bugs/starved_box_answers_late.md), and was not traced.
 - That stream's first form demanded both rungs under the low cap, and got only the lowest: no home's share fits the top. It now raises the cap while they play.

@@ -12,7 +12,7 @@ Those that only follow an interface, lost their mark of an expected failure, or 
 | `ChannelPlayerTest`, three tests of numbers at an end | **Weaker; put back** | The merged test reloads after the takeover, so an edition that came and ended between two reloads was lost. So was a second viewer without a restart. |
 | `FreshUrlsTest.aLinkThatWorksAgain...` | **Other input; put back** | Another film with as many files is still refused, now by its hash. |
 | `TemplatesTest.periodsThatEachListAll...` | Other input; put back | The two old rows go back by a second, and now give the file twice, where they gave it once. That is the design, and is now asserted. |
-| `ControlStateTest.aSecondRestoreOfOneBackup...` | **Looser** | It allows for 60,000 new homes in a minute, not 1,000,000. Ids follow the calendar at 1,024 a second, and nothing held control to that rate; the most that was measured is 238. In return, restores of two different backups no longer give the same ids. |
+| `ControlStateTest.aSecondRestoreOfOneBackup...` | **Looser; the old limit is expected to fail** | It allows for 60,000 new homes in a minute, not 1,000,000. Ids follow the calendar at 1,024 a second, and nothing held control to that rate; the most that was measured is 238. In return, restores of two different backups no longer give the same ids. |
 | `NumberingTest.throughAnyTakeovers...` | **Lighter** | `HandoverTest` makes the same demands of real publishers, over 32 takeovers in place of about 750. |
 | `LiarsTest`, `DirectorySyncTest`, `StandbyTest`, `TwinsTest`, `RecoveryTest`, `RecallTest.whatOnlyTheLastServer...` | Were weaker; back since | [T13 and T17 to T19](planted-faults.md), and `ClonesTest` for the twins' slots. |
 | `RecallTest.aServerThatMovedAfterTheBackup...`, `OriginsTest.aClaimShuts...`, `OriginUploadsTest.ifOneCopyIsEnough...` | Safer; weaker on availability | Each demanded going on where the product now waits or asks. |
@@ -44,7 +44,7 @@ The four adapted cases of 0.5.0 were not kept, and were not judged. Nor were cha
 | `RunCreditTest.aRunThatIsHeardOfTooLate...` | **Other input; put back** | The old late proof must now be credited, once. |
 | `LeasedCapTest`, `SuccessionTest` | Had been put back | Both run their first workloads beside the later ones. |
 | The placement bench's `wrong_segment` | **Looser; put back in virtual time** | An order may come later than 1 s. `MixedRoutersTest` was said to check that limit, but checked only that an order is sent. It now does. |
-| `SmallSharesTest` | **Weaker** | Its demands are expected to fail again, since their fix was undone. |
+| `SmallSharesTest` | Was weaker; passes since | Its demands were expected to fail again, when their fix was undone. |
 
 Five cases that count gaps had become nearly blind, and two could no longer run. Their entries describe the adapted copies. takeover_repeats_gaps and unsliced_range_is_signed need none: the first has the encoder's own gaps, and the second no long past.
 
@@ -55,7 +55,12 @@ None was run, unless its row says so.
 | Test | Verdict | Reason |
 |---|---|---|
 | `LedgerRestoreTest`, `LedgerClusterTest`, the audit's `payouts` | Safer; weaker on availability | A true `--paid` that no file bears out now needs `--accept-loss`, and the step that did without it is gone. The exports are the same. |
-| `PlayedTest` | As strict | The expected failure asked the opposite of another test, of the same input. Its scheduler is now killed, and the other's still paused. |
+| `PlayedTest` | As strict | The expected failure asked the opposite of another test, of the same input. Its scheduler is now killed, and the other's still paused. It passed for a while, and is expected to fail again. |
 | `SecondAddressTest`, `SmallSharesTest`, `NonsenseTest`, `PilotTest` | Stricter | They must pass now. |
 | `SlewedClockTest`, never released | As strict | It times a debt where it timed a transfer, and so uses no socket. |
 | `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, never released | Lighter | It went from 400 tries to 60. The 400 pass, so that hid nothing. |
+| `PlacementUnderCapTest` | Was wrong; stricter | It required that a silent shard's part be freed, which passed the cap. A removed one's must be. |
+| `DirectoryShareTest.aSchedulerThatIsRemoved...` | Other input; as strict for this release | Its origins claim seats. While all origins run 0.5.0, the share is still freed at once. |
+| `OverloadTest.theFirstSecondsOfASqueeze...` | Stricter | The old squeeze comes first, with its limit. While the added one fails, the mark cannot show that the first has been fixed. |
+| `StretchesTest.anEarlierTitleThatIsMisread...` | As strict | Its old input must now be read rightly, in a test of its own. |
+| `ThinLineTest` | As strict | Only boxes' bytes come in smaller pieces, and its earlier tests have no box. |
