@@ -82,7 +82,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K44, `index` and `bitstreamSwitching` | Fixed | `SourceBytesTest.anMpdNamesNoFileThatTheTitleLacks`. [Entry](bugs/template_side_files_missing.md) |
 | K44, an unknown tag at a spliced window's head | Impossible from one playlist; telling by several was not tried | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
 | K44, a dead backup stays listed | Fixed for a recording; not a bug while the channel runs | Players read a top playlist once, and need a backup that returns. [Entry](bugs/recording_offers_dead_rung.md) |
-| K45 | Not reached | None of its three sightings was repeated. |
+| K45 | The 404s were not repeated; the other two were not reached | [One run](live-sightings.md) |
 | K46 | fixed | By [nonces](nonces.md) and terms, so repair need compare no hashes: `OriginUploadsTest.noHomeGetsTheFirstRunsBytesFromADiskThatReturnsAfterAResume`, `ReusedIdTest`, `OriginsTest.anOriginRefusesOtherBytes...` |
 | K47 | Not a bug of this code | It was seen only on [unreleased work](unreleased-work.md), where it is still untraced. `PlacementBenchTest` and the new `MixedRoutersTest` pass, and the second catches a [planted](planted-faults.md) wrong pair. |
 | K48, a paused replica | fixed | `RecallTest.aRestoreIsRefusedBesideAReplicaThatIsPausedElsewhere`; [entry](bugs/restore_beside_paused_replica.md) |
@@ -113,7 +113,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K64 | impossible | To a home or server that has not heard of the change, the thief is the owner. |
 | K65 | The overload ends with the load. That every channel fails meanwhile is open, and no fix was built. | `IntakeTest.aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess` is expected to fail. [Entry](bugs/origins_collapse_under_channels.md). Forty origins were not run. |
 | K66 | impossible | The two that are away may have committed what the third lacks, and the returning disk may be old: `LostDiskTest.laggardAndForgetfulFollowerWaitForTheDeadLeader`. Likewise `RejoinTest.twoDisksFromBeforeARestoreDoNotOutvoteTheThird`. |
-| K67 | fixed for 25 s; the 12.5 s was not reached | `HungOriginTest.anUploadReturnsToAnOrigin...`; [the entry](bugs/hung_origin_holds_publisher_up.md) |
+| K67 | Fixed for 25 s; the 12.5 s was not repeated | `HungOriginTest.anUploadReturnsToAnOrigin...`; [the entry](bugs/hung_origin_holds_publisher_up.md); [one run](live-sightings.md) |
 | K68 | Fixed | `LiveChangesTest.anEncoderThatRestartsWithOneRenditionIsFollowedAfterAMinuteAndBackAgain`; [entry](bugs/ladder_to_lone_playlist_stands_still.md) |
 | K69, origins restart cleanly while control is away | Fixed | `LiveOriginsTest.aPublisherGoesOnInItsEditionWhenEveryOriginHasRestartedCleanly`; [entry](bugs/origin_restart_needs_control.md) |
 | K69, they all crash while control is away | Impossible | Their disks look like copies from before a takeover, and only control knows of standbys. [Entry](origin-runs.md) |
@@ -172,7 +172,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K112 | Reproduced; no fix was tried | Two hls.js under a cap of 4 Mbps lost 6 and 8 s of 45, and none from nginx on a line of that rate. |
 | K113 | A segment of over 20 s: fixed. Stalls from boxes: not reached. | `GatewayTest`. [Entry](bugs/slow_segment_stops_vlc.md) |
 | K114 | Not a bug in these runs. GStreamer from boxes: not reached. | `playbin` and `playbin3` showed all 80 pictures of 1 s segments from the origin. ffmpeg showed all 700 of live DASH. hls.js on `append_list` and dash.js each showed 100 of 100. With `data:` keys and byte ranges, ffmpeg showed one segment, and none from nginx. |
-| K115 | Not reached | |
+| K115 | Not repeated for a hung disk; the other four were not reached | [One run](live-sightings.md) |
 | K116: no shard answers; starting origins | Fixed | [The entry](bugs/home_stays_at_useless_origin.md) |
 | K116: a second stall | Not reproduced | `TwoOriginsTest.theOnlyOriginThatHasATitleIsWaitedForThroughEachOfItsStalls` passed before any change. |
 | K116: an outage of over 8 s | Not a bug, by reading | No origin can serve then, and the early refusal is [a fix](bugs/dead_origin_refused_late.md). |

@@ -13,3 +13,6 @@ With wholly other content it still starts at once: that is how an operator repla
 **Tests.** `RerunTest.aRungThatDiedBeforeTheOthersRestartedIsNotTheNextEvent` and `norIsAStandbysOwnEncoderThatDiedWithoutAnEnd`, both seen to fail first.
 
 **Cost.** With segments of over 5 s, a standby starts the next event up to one segment later. An MPD whose segments only the clock lists counts as running.
+
+**Left,** as a second model tester showed on real processes. A dead encoder still replaces the recording if its MPD is such a one, or if a plain publisher finds none of the recording in the 40 s that it takes.
+For the second, a plain publisher should always wait for a segment. That delays every next event by one, which several tests forbid, and it was not tried for lack of time. `RerunTest.aPlainPublisherOnAnotherEncoderThatDiedLeavesTheRecordingAlone` is expected to fail.

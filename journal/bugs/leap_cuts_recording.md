@@ -18,3 +18,6 @@ A rerun now compares with what the playlists list.
 **Cost.** The event is uploaded and stored a second time before the publisher exits. If the cluster fails that for a minute, it says so and leaves the recording.
 
 **Left.** The running playlist; an encoder that no longer lists the start; a leap by an earlier release.
+
+**Two holes in the fix,** found by a model tester. A rerun after a publisher died in a remake was refused, since the other encoder's dropped segments still counted. And a remake gave up before a dead rung of long segments counted as dead.
+`HandoverTest.aRerunFinishesARemakeWhosePublisherDied` and `aRemakeOutwaitsADeadRungOfLongSegments` were seen to fail first.

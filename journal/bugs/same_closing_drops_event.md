@@ -4,7 +4,7 @@
 
 **Cause.** An encoder that lists the recording's last segment counts as the same event.
 
-**Fix.** If the two have other segments at the same place before that, `publish` exits with 1 and says to unpublish first.
-Replacing the recording was rejected: a standby's encoder that took over looks just the same, and may have only the event's later part. A plain rerun on that one now exits with 1 too.
+**Fix.** If the two have other segments at the same place before that, `publish` exits with 2 and says to unpublish first.
+Replacing the recording was rejected: a standby's encoder that took over looks just the same, and may have only the event's later part. A plain rerun on that one now exits with 2 too.
 
 **Test.** `RerunTest.aFinishedEventThatOnlyClosesAsTheLastDidIsNotPassedOverInSilence`, seen to fail first.

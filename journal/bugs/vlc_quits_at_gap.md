@@ -19,3 +19,5 @@ With fragmented MP4, VLC quit at the discontinuity even without gaps.
 **Fix.** The gateway answers VLC with 204 for any listed gap. Other players keep the 404.
 
 **Test.** `LiveAdsTest.anEncoderThatSkipsAFewNumbersKeepsItsOwnInEveryRung`, seen to fail first.
+
+**Left,** by one run of a model tester. VLC still quits at a gap near the start of live fragmented MP4, at an encoder's own gap at the live edge, and at one that has left the playlist before it asks.

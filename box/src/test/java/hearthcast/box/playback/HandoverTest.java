@@ -553,6 +553,34 @@ class HandoverTest extends ChannelStage {
         assertThat(window(current(), HIGH).firstEntry().getValue().content()).endsWith("900 0");
     }
 
+    @Test
+    void aRerunFinishesARemakeWhosePublisherDied() throws Exception {
+        leapInAnEvent("top.m3u8");
+        encoder.end(HIGH, LOW);
+        while (!index(current()).hasEnded()) {
+            pass(STEP_MS);
+        }
+        running.clear();
+
+        publisher(encoder, "top.m3u8", false);
+        pass(20_000);
+
+        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+    }
+
+    @Test
+    void aRemakeOutwaitsADeadRungOfLongSegments() throws Exception {
+        leapInAnEvent("top.m3u8");
+        encoder.segment(41, HIGH);
+        encoder.write(
+                "900.m3u8", Files.readString(encoder.folder.resolve("900.m3u8")).replace("2,\n900-41", "8,\n900-41"));
+        encoder.end(HIGH);
+
+        pass(70_000);
+
+        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+    }
+
     /** Onto encoder b, which lists all of it. */
     private LiveChannel leapInAnEvent(String manifest) throws IOException {
         encoder.window = 100;

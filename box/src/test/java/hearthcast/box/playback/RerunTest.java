@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher is started under the name of a channel that has ended. */
 class RerunTest extends ChannelStage {
@@ -178,6 +179,22 @@ class RerunTest extends ChannelStage {
         start(encoder, "top.m3u8", false);
 
         assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("unpublish it first");
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it shares nothing with the recording, so it passes for the next event",
+            withExceptions = AssertionError.class)
+    void aPlainPublisherOnAnotherEncoderThatDiedLeavesTheRecordingAlone() throws Exception {
+        Title recording = record("top.m3u8", 3);
+        ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
+        dead.ladder(HIGH, LOW);
+        dead.segment(0, HIGH, LOW);
+
+        start(dead, "top.m3u8", false);
+        pass(UNTIL_ENDED_MS);
+
         assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
     }
 

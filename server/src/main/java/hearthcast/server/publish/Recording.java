@@ -39,6 +39,7 @@ final class Recording {
 
     private final Map<Long, Mark> metAt = new HashMap<>();
     private final boolean hasEnded;
+    private final boolean hasLeapt;
 
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
@@ -64,6 +65,7 @@ final class Recording {
         }
         last = ofTop.isEmpty() ? null : ofTop.lastEntry().getValue();
         hasEnded = index.hasEnded();
+        hasLeapt = index.notes().containsKey(Remake.LEAP_NOTE);
     }
 
     boolean hasEnded() {
@@ -102,7 +104,8 @@ final class Recording {
     /** Whether the encoder has all of it, and more than the origins do. */
     boolean gainsByReplacement(Destination destination) throws IOException {
         if (!met.containsAll(marks)) {
-            return false;
+            // What a leap dropped is kept for a while, and may be another encoder's.
+            return hasLeapt && met.containsAll(listed) && met.size() > listed.size();
         }
         Set<Long> held = new HashSet<>();
         for (int edition : keys.stream().map(SegmentKey::title).distinct().toList()) {

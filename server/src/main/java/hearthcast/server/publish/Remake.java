@@ -55,8 +55,9 @@ final class Remake {
 
     private boolean proceed(long nowMs) throws IOException {
         if (edition < 0) {
-            if (!whole.prepare(nowMs)) {
-                return nowMs - workedMs < PATIENCE_MS || giveUp(new BadInput("the encoder's files cannot be read"));
+            if (!whole.prepare(nowMs) || !whole.source().hasEnded()) {
+                return nowMs - workedMs < PATIENCE_MS
+                        || giveUp(new BadInput("the encoder has not finished, or cannot be read"));
             }
             edition = whole.begin(destination, ended.name(), nowMs);
         }
