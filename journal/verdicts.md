@@ -148,7 +148,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K88 | impossible for a cap of 0, and for 0.4.0; a choice between 0 and 0.09 Mbps | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
 | K89 | fixed, but no machine was suspended | `LeasedCapTest.aShareStaysPutWhileMostOfControl...` and `MovingShareTest` catch [the planted faults](planted-faults.md) |
 | K90 | impossible | A refusal is bytes too, so callers without limit cannot all get one under a cap. The connection is closed within 1.5 s, and the home tries another server. |
-| K91 | One cause fixed; still open | `CatchUpOutageTest`. On real processes the fallback was withdrawn 1 s after `set` returned, and still took one request. [Entry](bugs/fallback_is_offered_in_a_shortage.md) |
+| K91 | One cause fixed; the rest was not repeated | `CatchUpOutageTest`. In one more run with hls.js and Shaka Player, the fallback was withdrawn 1 s after `set` returned, and took no request in 30 s. [Entry](bugs/fallback_is_offered_in_a_shortage.md) |
 | K92, a jump back | fixed | `AllowanceTest.aCalendarThatJumpsBackDoesNotHideAWriteThatHangs`; [entry](bugs/jump_back_hides_stuck_count.md) |
 | K92, both calendars wrong | impossible | The box has [no other source of the date](bugs/lagging_calendar_resets_limit.md). |
 | K94 | Open after one more small try | Copying during an outage gained nothing. `SearchTest.twoOrdinaryWorldsMeetTheMarks` is expected to fail. [The tries](bugs/worlds_collapse.md). |
@@ -162,16 +162,16 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K102 | A new cause is fixed | [The entry](bugs/crowd_counts_on_origin.md). The two old sightings were of relays that have since been replaced, and were not run again. |
 | K103 | Fixed | [The entry](bugs/live_advice_ignores_free_cap.md) |
 | K104 | Fixed | `LiveDatesTest`; [entry](bugs/hlsjs_freezes_after_one_window.md) |
-| K105 | Tuning in, or a restart, during an outage: open. A box that is away for a window: not a bug in this run. | A fix [was undone](bugs/dashjs_tuning_in_during_outage_freezes.md). With its box paused for 22 s while the encoder restarted, dash.js played on. |
+| K105 | Tuning in during an outage: fixed, but open just after a restart of the publisher or a scheduler. A box that is away for a window: not a bug in this run. | [Entry](bugs/dashjs_tuning_in_during_outage_freezes.md). With its box paused for 22 s while the encoder restarted, dash.js played on. |
 | K106 | Not reached | A script for it could not run. |
-| K107 | A new edition: fixed. A new period: not a bug. An outage longer than the window: open, with no test. | `HandoverTest.anMpdsFirstTemplateGoesOnLeadingToItsProgrammesSegmentsAndToNoOthers`. After an encoder's restart, mpv showed nothing for 50 s, from nginx too. [One cause](bugs/live_dash_misses_fallback.md) of the last is gone, but mpv still stood after its publisher was paused for 28 s of a 20 s window. |
+| K107 | A new edition: fixed. A new period: not a bug. An outage longer than the window: not repeated. | `HandoverTest.anMpdsFirstTemplateGoesOnLeadingToItsProgrammesSegmentsAndToNoOthers`. After an encoder's restart, mpv showed nothing for 50 s, from nginx too. [One cause](bugs/live_dash_misses_fallback.md) of the last is gone, though mpv once stood after its publisher was paused for 28 s of a 20 s window. In a later run of that, it showed 453 of the next 500 pictures, and 409 from nginx. |
 | K108 | Not a bug | After about 4.6 s of refused connections, hls.js, dash.js and mpv all stopped, from nginx too. A takeover before the restart was not run. |
 | K109 | A restart across the end, and ffmpeg: fixed. `dashsink`: not a bug in this run. | `ChannelPlayerTest`. [Entry](bugs/live_dash_does_not_end.md). A `dashsink` channel ended, and its publisher exited with 0. |
-| K110 | Four gaps: not a bug. A segment out of reach: not reached. | Shaka Player showed 65 of 200 pictures across 8 s of gaps, and 66 from nginx, and then played on. |
-| K111 | Dated HLS after a restart: not a bug. The rest: not reached. | Shaka Player showed 172 of 200 pictures across ffmpeg's restart, and 150 from nginx. |
-| K112 | Reproduced; no fix was tried | Two hls.js under a cap of 4 Mbps lost 6 and 8 s of 45, and none from nginx on a line of that rate. |
+| K110 | Four gaps: not a bug. A segment out of reach: not a bug. | With origin and nginx both out of reach for 50 s, hls.js gave up on each at the same picture. Shaka Player showed 65 of 200 pictures across 8 s of gaps, and 66 from nginx, and then played on. |
+| K111 | Dated HLS after a restart: not a bug. The top rung: open, with no steady test. The rest: not reached. | After 30 s of shortage, hls.js and Shaka Player were still low 40 s later in one run, at a load of 100, and back within 20 s in another. Shaka Player showed 172 of 200 pictures across ffmpeg's restart, and 150 from nginx. |
+| K112 | Reproduced; no fix was tried | Two hls.js under a cap of 4 Mbps lost 6 and 8 s of 45, and none from nginx on a line of that rate. In a later run, on rungs of 0.3 and 2.8 Mbps, they lost 1 and 2 s, starts included. |
 | K113 | A segment of over 20 s: fixed. Stalls from boxes: not reached. | `GatewayTest`. [Entry](bugs/slow_segment_stops_vlc.md) |
-| K114 | Not a bug in these runs. GStreamer from boxes: not reached. | `playbin` and `playbin3` showed all 80 pictures of 1 s segments from the origin. ffmpeg showed all 700 of live DASH. hls.js on `append_list` and dash.js each showed 100 of 100. With `data:` keys and byte ranges, ffmpeg showed one segment, and none from nginx. |
+| K114 | Not a bug in these runs | From boxes alone, `playbin` and `playbin3` each showed all 120 pictures of 1 s segments. `playbin` and `playbin3` showed all 80 pictures of 1 s segments from the origin. ffmpeg showed all 700 of live DASH. hls.js on `append_list` and dash.js each showed 100 of 100. With `data:` keys and byte ranges, ffmpeg showed one segment, and none from nginx. |
 | K115 | Not repeated for a hung disk; the other four were not reached | [One run](live-sightings.md) |
 | K116: no shard answers; starting origins | Fixed | [The entry](bugs/home_stays_at_useless_origin.md) |
 | K116: a second stall | Not reproduced | `TwoOriginsTest.theOnlyOriginThatHasATitleIsWaitedForThroughEachOfItsStalls` passed before any change. |
