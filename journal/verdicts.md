@@ -141,7 +141,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K83 | Fixed where the network thread was busy; otherwise not cleared | The same test. At a load of over 400, 22 of 283 fetches of 10 to 70 ms ended late, by 4.5 ms at most. Two were later than a sleeping thread beside them was held up. |
 | K84, K129, credit, and a blind clone | fixed | K11's test, and [entry](bugs/blind_clone_never_stands_back.md) |
 | K84, K129, slots until both are heard | the first time: impossible; each hour after: open, no fix tried | [Each sees what a lone box sees](several-starts.md#left), unless all lending waits for the ledger. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. |
-| K85, K133 | placement, enrolment and receipts: fixed; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and [`DuesTest`](bugs/enrolment_passes_cap.md). The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
+| K85, K133 | placement, enrolment and receipts: fixed, but open while their senders are cut off from the origins; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and [`DuesTest`](bugs/enrolment_passes_cap.md). The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
 | K86, K136 | impossible for the cap; verifying was not tried | The fallback is for homes that may reach no server, and those cannot share a budget. It is off by default. Verifying needs a proxy in place of the redirect. |
 | K87 | a removed scheduler: fixed; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible | [Entry](bugs/removed_scheduler_keeps_sending.md). For the three, see K134. A moved origin that boots among replaced witnesses takes an untrue `--stopped` too, since that word now covers them. |
 | An origin's folder on another machine, at another address | impossible, with one or two origins | [It is the same as a snapshot](bugs/origin_from_snapshot_doubles_cap.md) whose original is cut off and sending. One of two must serve alone, so there is no lease to wait out. With three or more the share follows by itself. |
