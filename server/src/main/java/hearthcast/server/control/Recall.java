@@ -104,7 +104,10 @@ final class Recall implements AutoCloseable {
             settings = newest.settings();
         }
         for (Map.Entry<Server, ServerStatus> answer : survey.answers().entrySet()) {
-            if (answer.getValue().sum(Rollout.VERSION) > (double) heard) {
+            long theirs = (long) answer.getValue().sum(Rollout.VERSION);
+            // A lower version may have what an earlier restore lost.
+            if (theirs > heard
+                    || settings.gaps().stream().anyMatch(gap -> theirs > gap.heard() && theirs < gap.resumedIn())) {
                 unheard.add(answer.getKey());
             }
         }

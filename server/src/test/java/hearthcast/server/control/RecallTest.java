@@ -738,6 +738,28 @@ class RecallTest {
     }
 
     @Test
+    void aSecondRestoreKeepsWhatAServerThatMissedTheFirstKnows() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        Path second = temp.resolve("second");
+        ControlBackup.save(control, second);
+        cluster.stopControl();
+        DirectorySync back = begin(origin, cluster.dir().dataDir(origin));
+
+        restoreAmongEmptyServersBut(List.of(origin));
+
+        long version = control.listing().version();
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.listing().titles()).extracting(Title::name).contains("film");
+    }
+
+    @Test
     void aServerThatWasAddedAfterTheBackupIsAwaitedUntilAnApplyLeavesItOut() throws Exception {
         ClusterSpec all = cluster.dir().spec();
         String toml = ClusterFile.write(all);
