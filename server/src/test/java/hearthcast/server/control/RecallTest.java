@@ -747,8 +747,8 @@ class RecallTest {
         }
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
-        Path second = temp.resolve("second");
-        ControlBackup.save(control, second);
+        backup = temp.resolve("second");
+        ControlBackup.save(control, backup);
         cluster.stopControl();
         DirectorySync back = begin(origin, cluster.dir().dataDir(origin));
 
