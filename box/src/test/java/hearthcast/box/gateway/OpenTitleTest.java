@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +71,20 @@ class OpenTitleTest {
         nowNs += Duration.ofSeconds(8).toNanos();
         reload(open);
         assertThat(open.isHiddenFrom(caller)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like an outage, and players give up on errors", withExceptions = AssertionError.class)
+    void aHiddenChannelsOldPlaylistIsNotServedForGood() throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.areKeepersOutOfReach = true;
+        for (int reloads = 0; reloads < 4; reloads++) {
+            reload(open);
+            nowNs += Duration.ofSeconds(8).toNanos();
+        }
+
+        assertThatThrownBy(() -> open.requireUsefulPlaylists(new Caller("", 0))).isInstanceOf(Unavailable.class);
     }
 
     @Test
