@@ -3,8 +3,8 @@ from live_lib import *
 
 www, out = W / "www", W / "out"
 www.mkdir(); out.mkdir(); out.chmod(0o777)
-sh(f"ffmpeg -v error -f lavfi -i testsrc2=s=160x96:r=10 -f lavfi -i sine -t 300 -c:v libx264 -preset ultrafast -g 20 -pix_fmt yuv420p -c:a aac"
-   f" -f hls -hls_time 2 -hls_list_size 0 -hls_segment_type fmp4 -hls_segment_filename {www}/s%d.m4s {www}/all.m3u8")
+subprocess.run(f"ffmpeg -v error -f lavfi -i testsrc2=s=160x96:r=10 -f lavfi -i sine -t 300 -c:v libx264 -preset ultrafast -g 20 -pix_fmt yuv420p -c:a aac"
+               f" -f hls -hls_time 2 -hls_list_size 0 -hls_segment_type fmp4 -hls_segment_filename {www}/s%d.m4s {www}/all.m3u8".split(), check=True)
 *_, home = small_cluster()
 began, gaps = now(), []
 def made(): return 6 + int((now() - began) / 2)

@@ -1,6 +1,5 @@
 package hearthcast.box.gateway;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenTitleTest {
     private static final byte[] INDEX = new TitleIndex("live.m3u8", Map.of(), Map.of(), List.of()).toBytes();
@@ -74,7 +74,9 @@ class OpenTitleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like an outage, and players give up on errors", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "it looks like an outage, and players give up on errors",
+            withExceptions = AssertionError.class)
     void aHiddenChannelsOldPlaylistIsNotServedForGood() throws Exception {
         OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
