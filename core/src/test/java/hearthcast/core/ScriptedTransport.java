@@ -158,7 +158,7 @@ final class ScriptedTransport implements Transport, Assembly {
             }
         }
 
-        int segmentBytes() {
+        private int segmentBytes() {
             return sizes.applyAsInt(ticket.segment());
         }
     }

@@ -78,11 +78,8 @@ final class RatisPlug implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        long askedNs = System.nanoTime();
         session.beforeStanding(request);
-        RequestVoteReplyProto reply = peers.askVote(request);
-        session.onAnswer(askedNs);
-        return reply;
+        return peers.askVote(request);
     }
 
     @Override

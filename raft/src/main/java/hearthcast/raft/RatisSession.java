@@ -63,7 +63,6 @@ final class RatisSession {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final DivisionInfo info;
-    private final ElectionTimeout timeout;
 
     /** Ratis checks an append's term and writes its entries in two steps. A vote must not come between them. */
     private final ReentrantLock peerCalls = new ReentrantLock();
@@ -124,7 +123,6 @@ final class RatisSession {
                 .build();
         division = server.getDivision(group.getGroupId());
         info = division.getInfo();
-        timeout = ElectionTimeout.installIn(division);
     }
 
     void start() throws IOException {
@@ -163,7 +161,7 @@ final class RatisSession {
         if (!info.isLeader()) {
             onFollowerHeard();
             storedAtFollowers.clear();
-        } else if (isInTheWay() || System.nanoTime() - followerHeardNs > LONELY.toNanos() * timeout.factor()) {
+        } else if (isInTheWay() || System.nanoTime() - followerHeardNs > LONELY.toNanos()) {
             stepDown();
         }
     }
@@ -387,10 +385,6 @@ final class RatisSession {
         if (snapshotIndex > commitIndex()) {
             snapshotSource = OptionalInt.of(leader);
         }
-    }
-
-    void onAnswer(long askedNs) {
-        timeout.onAnswer(askedNs);
     }
 
     void onFollowerHeard() {

@@ -1,7 +1,6 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.hls.Dom;
-import hearthcast.client.hls.MpdPeriods;
 import hearthcast.client.hls.TrackLayout;
 import java.net.URI;
 import java.time.Duration;
@@ -26,7 +25,6 @@ record FallbackMpd(Document document, Map<String, URI> files) {
 
     /** Empty unless the fallback's last period is the publisher's. */
     static Optional<FallbackMpd> of(String published, Element theirs, URI url, Instant now) {
-        MpdPeriods.dropEarly(theirs);
         LiveMpd own = new LiveMpd(published);
         List<FallbackSeries> offered = seriesOf(Dom.children(theirs, "Period").getLast());
         Map<String, URI> files = new HashMap<>();

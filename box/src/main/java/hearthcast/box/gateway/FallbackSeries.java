@@ -1,7 +1,6 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.hls.Dom;
-import hearthcast.client.hls.MpdPeriods;
 import hearthcast.client.hls.MpdTemplates;
 import java.net.URI;
 import java.time.Duration;
@@ -89,7 +88,7 @@ record FallbackSeries(List<Element> levels) {
         return DateTimeFormatter.ISO_DATE_TIME
                 .withZone(ZoneOffset.UTC)
                 .parse(levels.getLast().getAttribute("availabilityStartTime"), Instant::from)
-                .plusMillis(MpdPeriods.startMs(period))
+                .plus(period.hasAttribute("start") ? Duration.parse(period.getAttribute("start")) : Duration.ZERO)
                 .minusMillis(Math.round((double) number("presentationTimeOffset", 0) * 1000 / (double) timescale()));
     }
 

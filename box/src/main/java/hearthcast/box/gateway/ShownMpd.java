@@ -26,9 +26,9 @@ final class ShownMpd {
     private long closingUntilNs;
     private @Nullable Document recording;
 
-    synchronized Document whileRunning(Document published, Duration age, long nowNs) {
+    synchronized Document whileRunning(Document published, long nowNs) {
         recording = null;
-        running = standstill.apply(published, age, nowNs);
+        running = standstill.apply(published, nowNs);
         return running;
     }
 

@@ -45,8 +45,7 @@ final class Standstill {
 
     private long askedMs;
 
-    /** @param age for how long at least it has been published */
-    Document apply(Document published, Duration age, long nowNs) {
+    Document apply(Document published, long nowNs) {
         String now = published.text();
         Matcher depth = DEPTH.matcher(now);
         if (!depth.find()) {
@@ -59,8 +58,7 @@ final class Standstill {
             // Nobody has the old one, if nobody has been reloading it.
             isStill &= nowMs - askedMs < LONGEST_AWAY_MS;
             isLate &= isStill;
-            boolean wasUnwatched = !isStill && (text.isEmpty() || nowMs - askedMs >= halfMs);
-            onChange(now, wasUnwatched ? nowMs - age.toMillis() : nowMs, halfMs);
+            onChange(now, nowMs, halfMs);
         }
         askedMs = nowMs;
         if (!isStill && nowMs - movedMs >= halfMs) {

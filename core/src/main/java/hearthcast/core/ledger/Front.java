@@ -16,14 +16,12 @@ import hearthcast.protocol.message.SubmitDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Outbound;
-import hearthcast.protocol.wire.ServerLink;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -321,7 +319,7 @@ public final class Front implements Node {
             if (undecided != null) {
                 turnAway(batch, undecided);
             } else if (mac.useHomeKey(keyring, batch.epoch(), batch.box())) {
-                answer(batch, settled);
+                outbound.send(env, batch.from(), settled, batch.box(), batch.epoch(), mac);
                 counters.increment(FrontCounter.SETTLED);
                 counters.add(FrontCounter.SETTLE_US, env.nowUs() - batch.arrivedUs());
             }
@@ -334,7 +332,7 @@ public final class Front implements Node {
                     .batch(request.id())
                     .term(TermIds.isBlind(term) ? Math.max(term, TermIds.blindAt(env.wallMs())) : term);
             if (mac.useHomeKey(keyring, request.epoch(), request.box())) {
-                answer(request, recalled);
+                outbound.send(env, request.from(), recalled, request.box(), request.epoch(), mac);
                 counters.increment(FrontCounter.RECALLED);
             }
         }
@@ -364,12 +362,7 @@ public final class Front implements Node {
                     .batch(batch.id())
                     .leader((byte) log.leader())
                     .retryMs(RETRY_MS);
-            answer(batch, redirect);
+            outbound.send(env, batch.from(), redirect, batch.box(), batch.epoch(), mac);
         }
-    }
-
-    private void answer(Waiting.Batch batch, MessageEncoderFlyweight message) {
-        outbound.send(env, batch.from(), message, batch.box(), batch.epoch(), mac);
-        counters.add(FrontCounter.SENT_BYTES, ServerLink.wireBytes(message));
     }
 }

@@ -24,6 +24,5 @@ public enum FrontCounter {
     /** Receipts acknowledged again without being credited again. */
     RECEIPTS_REPEATED,
     RECEIPTS_REJECTED,
-    RECEIPTS_EXPIRED,
-    SENT_BYTES
+    RECEIPTS_EXPIRED
 }

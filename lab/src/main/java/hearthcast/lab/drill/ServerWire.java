@@ -15,7 +15,6 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.Sender;
-import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ final class ServerWire implements Sender {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress egress;
-    private final LongConsumer toHomes;
     private final DatagramPaths paths;
     private final DelayLine line;
     private final int region;
@@ -50,15 +48,13 @@ final class ServerWire implements Sender {
             Env real,
             Overlay overlay,
             @Nullable SchedulerMeter meter,
-            SideEgress egress,
-            LongConsumer toHomes) {
+            SideEgress egress) {
         this.rig = rig;
         this.me = me;
         this.real = real;
         this.overlay = overlay;
         this.meter = meter;
         this.egress = egress;
-        this.toHomes = toHomes;
         ClusterSpec spec = rig.cluster().spec();
         paths = new DatagramPaths(rig.world().scenario().network(), spec);
         line = new DelayLine(loop);
@@ -92,9 +88,7 @@ final class ServerWire implements Sender {
             sendHome(address, to, datagram, length);
             return;
         }
-        if (me.role() == Role.ORIGIN) {
-            egress.beforeSending(length + HEADER_BYTES);
-        }
+        countAgainstCap(length);
         long waitUs = waitUs();
         Bulletin bulletin = rig.bulletin();
         boolean cut = bulletin.isCut(me.address(), Side.SERVERS) || bulletin.isCut(to, Side.SERVERS);
@@ -109,11 +103,17 @@ final class ServerWire implements Sender {
     }
 
     private void sendHome(long from, long to, DirectBuffer datagram, int length) {
-        toHomes.accept(length + HEADER_BYTES);
+        countAgainstCap(length);
         long waitUs = waitUs();
         long socket = overlay.socketOf(to);
         if (waitUs != DatagramBudget.DROPPED && socket != 0) {
             post(socket, Overlay.wrap(datagram, length, from, to), waitUs);
+        }
+    }
+
+    private void countAgainstCap(int length) {
+        if (me.role() == Role.ORIGIN) {
+            egress.beforeSending(length + HEADER_BYTES);
         }
     }
 

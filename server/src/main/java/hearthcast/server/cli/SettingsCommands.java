@@ -69,10 +69,6 @@ public final class SettingsCommands {
             return "The cap is " + Mbps.format(bytesPerS) + " Mbps.";
         }
 
-        int spreadSettled(ControlClient control, long version, String change) throws IOException {
-            return spread(control, version, change);
-        }
-
         final int settle(ControlClient control, String change) throws IOException, InterruptedException {
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
             Listing now = control.listing();
@@ -85,7 +81,7 @@ public final class SettingsCommands {
                 }
                 Thread.sleep(LOOK_EVERY);
             }
-            return spreadSettled(control, now.version(), change);
+            return spread(control, now.version(), change);
         }
     }
 
@@ -103,7 +99,7 @@ public final class SettingsCommands {
         @Option(
                 names = "--stopped",
                 description =
-                        "Your word that all retired origins and removed schedulers have stopped, and all servers that have moved, on their old hosts.")
+                        "Your word that all retired origins have stopped, and all that have moved, on their old hosts.")
         boolean stopped;
 
         private int earlierLedgers = Integer.MAX_VALUE;
@@ -120,10 +116,7 @@ public final class SettingsCommands {
             ClusterSpec was = listing.settings().spec();
             ClusterSpec spec = cluster.spec();
             CapSplit split = listing.settings().cap();
-            if (spec.equals(was)
-                    && (!stopped
-                            || (split.withRetiredStopped().equals(split)
-                                    && split.leavers().isEmpty()))) {
+            if (spec.equals(was) && (!stopped || split.withRetiredStopped().equals(split))) {
                 return finish(
                         cluster,
                         control,
@@ -154,29 +147,7 @@ public final class SettingsCommands {
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
             String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
-            awaitLeavers(cluster, control, was);
             return finish(cluster, control, "Applied " + cluster.specFile() + "." + cap);
-        }
-
-        /** A removed scheduler that still runs gives its share of the cap up, unless it is stopped first. */
-        private void awaitLeavers(ClusterDir cluster, ControlClient control, ClusterSpec was)
-                throws IOException, InterruptedException {
-            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
-            try (AdminClient client = AdminClient.operator(cluster)) {
-                while (System.nanoTime() - untilNs < 0) {
-                    var held = control.listing().settings().cap().leavers().keySet();
-                    List<Server> leavers = was.servers().stream()
-                            .filter(server -> held.contains(server.hostAndPort()))
-                            .toList();
-                    if (ServerSurvey.of(client, leavers, PROBE_TIMEOUT)
-                            .answers()
-                            .isEmpty()) {
-                        break;
-                    }
-                    Thread.sleep(LOOK_EVERY);
-                }
-            }
-            control.listing().settings().leaverNotes().forEach(this::say);
         }
 
         /** Moving or adding an origin is done once it has a share, and retiring one once its share is free. One that has yet to be started is named as silent. */
@@ -330,14 +301,10 @@ public final class SettingsCommands {
             if (changes.length() == 0) {
                 throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
             }
-            return spreadSettled(control, control.newestChange(), changes.toString());
-        }
-
-        @Override
-        int spreadSettled(ControlClient control, long version, String change) throws IOException {
-            return fallback != null || sharePercent != null
-                    ? spreadToPlayers(control, version, change)
-                    : spread(control, version, change);
+            if (fallback != null || sharePercent != null) {
+                return spreadToPlayers(control, control.newestChange(), changes.toString());
+            }
+            return spread(control, control.newestChange(), changes.toString());
         }
 
         private String setFallback(ClusterDir cluster, ControlClient control, String url) throws IOException {

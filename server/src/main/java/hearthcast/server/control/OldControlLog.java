@@ -110,7 +110,6 @@ public final class OldControlLog implements StateMachine {
                             cap.seats(),
                             cap.needs(),
                             cap.surpluses(),
-                            cap.leavers(),
                             0));
         }
     }

@@ -52,11 +52,7 @@ final class SettingsRules {
                     split = split.move(origin.index(), version);
                 }
                 ServerSettings reshaped = reshape(old.with(split), spec, version);
-                CapSplit freed = reshaped.cap().withRetiredStopped();
-                for (String scheduler : reshaped.cap().leavers().keySet()) {
-                    freed = freed.hasLeft(scheduler, version, version);
-                }
-                yield reshaped.with(freed);
+                yield reshaped.with(reshaped.cap().withRetiredStopped());
             }
             case Command.SetLookups(Map<String, List<String>> found) -> old.withLookups(found);
             case Command.Rotate(List<Rotation> all) -> {
@@ -88,7 +84,7 @@ final class SettingsRules {
                         .review(found.absent(), found.back(), found.expired(), version)
                         .withoutSurpluses(found.lapsed()));
             case Command.ConfirmDirectoryShare(String scheduler, long stored) ->
-                old.with(old.cap().confirm(scheduler, stored).hasLeft(scheduler, stored, version));
+                old.with(old.cap().confirm(scheduler, stored));
             case Command.NeedDirectoryShare(String scheduler, long bytesPerS) ->
                 old.with(old.cap().need(scheduler, bytesPerS, version));
             case Command.ShareCapWithDirectory() ->

@@ -19,7 +19,6 @@ import hearthcast.daemon.LoopWatch;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
-import hearthcast.server.directory.Dues;
 import hearthcast.server.directory.OriginShare;
 import hearthcast.server.directory.Seat;
 import hearthcast.server.scheduler.Hosted;
@@ -101,7 +100,6 @@ public final class OriginProcess implements AutoCloseable {
 
     private volatile @Nullable OriginRoutes routes;
     private volatile boolean lending;
-    private final Dues dues = new Dues();
     private volatile long placementBytesPerS;
     private volatile long ableBytesPerS = Long.MAX_VALUE;
     private volatile Set<Title> liveTitles = Set.of();
@@ -183,7 +181,6 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("look for frozen channels", this::checkChannels);
         admin.health("chores", chores::problem);
         report(admin);
-        dues.serve(admin);
         TitleFaults.serve(admin, repair, sources);
         routes = new OriginRoutes(
                 store, directory, peers, repair, partials, own, channels, () -> share() == 0, this::onStored);
@@ -301,7 +298,7 @@ public final class OriginProcess implements AutoCloseable {
         // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
         origin.with(core -> {
             long share = share();
-            long left = core.lessPlacement(share, dues.bytesPerS(Loop.nowUs()), shrink);
+            long left = core.lessPlacement(share, shrink);
             placementBytesPerS = share - left;
             pacer.setCap(left);
         });
@@ -371,10 +368,8 @@ public final class OriginProcess implements AutoCloseable {
                 "origin_granted_bytes_per_second",
                 "The share that its directory gives it.",
                 () -> (double) directory.originCapBytesPerS() / shrink);
-        metrics.gauge(
-                "origin_placement_bytes_per_second",
-                "What it leaves of its share for placement, enrolment and receipts.",
-                () -> (double) placementBytesPerS);
+        metrics.gauge("origin_placement_bytes_per_second", "What it leaves of its share for placement.", () ->
+                (double) placementBytesPerS);
         metrics.counter("origin_egress_bytes", "Bytes sent, with headers, manifests and datagrams.", pacer::paidBytes);
         metrics.gauge(
                 "origin_able_bytes_per_second",

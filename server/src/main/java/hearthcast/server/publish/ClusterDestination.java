@@ -459,7 +459,6 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** Through control, which reaches origins that are down, and never discards an edition that has been committed. */
     @Override
     public void discard(int title) throws IOException {
-        written = written == title ? -1 : written;
         control.discard(title);
     }
 

@@ -8,9 +8,11 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
-/** Monotonic clocks of Linux that Java lacks. Other systems run servers only for development, and make do with the loops' clock. */
-public final class KernelClock {
-    private static final int CLOCK_MONOTONIC_RAW = 4;
+/**
+ * A monotonic clock that goes on while the machine is suspended. On Linux, {@link System#nanoTime} is CLOCK_MONOTONIC,
+ * which does not. Other systems run servers only for development, and make do with that.
+ */
+public final class BootClock {
     private static final int CLOCK_BOOTTIME = 7;
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -20,32 +22,22 @@ public final class KernelClock {
                 "clock_gettime", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS), Linker.Option.critical(true));
     }
 
-    private KernelClock() {}
+    private BootClock() {}
 
-    /** Goes on while the machine is suspended. */
-    public static long sinceBootUs() {
-        return nowUs(CLOCK_BOOTTIME);
-    }
-
-    /** Keeps its rate while a time daemon mends an offset. chrony may then run all other clocks 8% fast. */
-    public static long unslewedUs() {
-        return nowUs(CLOCK_MONOTONIC_RAW);
-    }
-
-    private static long nowUs(int clock) {
+    public static long nowUs() {
         if (!IS_LINUX) {
             return Loop.nowUs();
         }
         long[] timespec = new long[2];
-        if (read(clock, timespec) != 0) {
-            throw new IllegalStateException("this kernel has no clock " + clock);
+        if (read(timespec) != 0) {
+            throw new IllegalStateException("this kernel has no CLOCK_BOOTTIME");
         }
         return timespec[0] * 1_000_000 + timespec[1] / 1_000;
     }
 
-    private static int read(int clock, long[] timespec) {
+    private static int read(long[] timespec) {
         try {
-            return (int) Linux.CLOCK_GETTIME.invokeExact(clock, MemorySegment.ofArray(timespec));
+            return (int) Linux.CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }
