@@ -183,7 +183,7 @@ Those after 3f83e226 were read by models that wrote none of them.
 
 ## 0.5.0
 
-The designs of this release changed many tests. Their authors list them here. No second reader has judged them, and few were run again on 0.4.0.
+The designs of this release changed many tests. Their authors list them here. Few were run again on 0.4.0. [A second reader](second-reading.md) has since judged them.
 
 ### Nonces
 
@@ -289,9 +289,9 @@ A second reader, a model, judged these. Two were not as strict as before, and ar
 
 `BrowserTest.stepsDownInAShortage...` waited for the third of three levels, but hls.js now plays the automatic stream, a fourth. The test now takes the word that the rungs can be mixed out of the index,
 which leaves it as 0.4.0 wrote it. Its video, buffer, limits and assertions are unchanged. The new `doesSoOnAnAutomaticStreamToo` goes through the same steps on the automatic stream. Its rungs differ in size,
-so the decoded picture shows which is on screen. In both, the stand-in cluster answers at once, so neither covers the wait for a late top rung. No second reader has judged the change.
+so the decoded picture shows which is on screen. In both, the stand-in cluster answers at once, so neither covers the wait for a late top rung.
 
-## Changed with their designs, and not yet seen by a second reader
+## Changed with their designs
 
 | Test | Change |
 |---|---|

@@ -68,6 +68,19 @@ At cd7018c0, where a shard counts the bytes that it sends homes, and has one mor
 
 No grant was wrong. The median per CPU-second is 15% lower, and within the old build's range.
 
+At ccaf7ef0:
+
+| Run | Decisions per CPU-second | Decisions a second | Wait, s |
+|---|--:|--:|--:|
+| Before 1 | 33,187 | 64,550 | 1.2 |
+| After 1 | 50,375 | 69,518 | 1.8 |
+| Before 2 | 47,847 | 69,331 | 0.5 |
+| After 2 | 47,082 | 68,646 | 2.3 |
+| Before 3 | 52,011 | 69,591 | 1.3 |
+| After 3 | 47,021 | 69,121 | 0.4 |
+
+No grant was wrong, and no difference shows beyond the spread.
+
 ## Origin
 
 *After* is cd7018c0.
@@ -86,5 +99,18 @@ No grant was wrong. The median per CPU-second is 15% lower, and within the old b
 | After 3 | 4,587 | 2,525 | 2.2 | 6.0 | 7,614 | 0.5 |
 
 Both held 4,500 transfers a second, with none lost or wrong. The medians per CPU-second are about a tenth lower, and within the old build's range.
+
+The pacer later came to read an unslewed clock through a foreign call. Here *before* is ccaf7ef0, and *after* 022585a5:
+
+| Run | Transfers per CPU-second | Cold | p99, ms | Cold p99, ms | At the cap, Mbps | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before 1 | 3,759 | 2,381 | 3.0 | 8.4 | 7,596 | 9.8 |
+| After 1 | 3,797 | 2,415 | 2.6 | 5.5 | 7,612 | 1.8 |
+| Before 2 | 4,036 | 2,732 | 2.4 | 4.3 | 7,614 | 4.7 |
+| After 2 | 4,257 | 2,475 | 2.3 | 4.9 | 7,614 | 0.5 |
+| Before 3 | 4,132 | 2,538 | 2.3 | 4.7 | 7,614 | 1.0 |
+| After 3 | 4,712 | 2,577 | 2.1 | 5.0 | 7,614 | 1.3 |
+
+No cost shows.
 
 Live ingest and the gateway have not been timed.

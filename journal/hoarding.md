@@ -34,3 +34,8 @@ A `Withdraw` that is lost leaves its grant standing, which its holder cannot arr
 An honest home uses at most 12 slots at once, but needs more grants than that: 7 to 10 for this run, as many for the next, and 12 for a channel. Boxes do not know of each other, so only fewer grants can bound a liar.
 With 12 in place of 30, 50 warm random schedules refused 4,312 for 4,273 and downgraded 13,275 for 12,499. From 40 s after the last fault they downgraded 38 for 8, and seed 920035 recovered late. So it was undone,
 and `LiarsTest` still has its test that is expected to fail.
+
+## Why slots cannot be fewer than grants
+
+A box honours a grant without a word from a shard or another box. That is what lets viewing go on while schedulers are away. So each box that a liar calls sees just what it would see if an honest home had chosen it,
+and must answer alike. A liar therefore holds as many slots as an honest home has boxes to choose from. Twelve slots mean twelve choices, which was tried above, or a shard's consent to every lease, which would end viewing with the shard.

@@ -39,3 +39,4 @@ an origin forgets trims when it restarts, so it would have stayed unhealthy for 
 On the code before the inventory, the parent of 35be1a28, seeds 2 and 3 of CI's three fail, after steps 18 and 23.
 
 A run of seeds 4 to 1,003 was cut short for lack of time, on a machine with a load of 300 or more. Of them 739 ran at 1489b13f, and another 56 once the catalogue told of ends. None failed; 205 were not run.
+Which those were was not recorded, so seeds 1,004 to 1,208 were run in their place. 190 passed, none failed, and 15 were cut off by the time allowed.

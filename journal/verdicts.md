@@ -6,20 +6,20 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | Id | Verdict | Evidence |
 |---|---|---|
 | K1 | fixed | `SecondCopiesTest.anEndOnOneOriginIsNotConfirmed...`; [the entry](bugs/ended_event_has_one_copy.md) |
-| K2 | fixed for retirement; impossible for a recording whose keepers are all down; open for the window | `RecordingsTest.newKeepersDoNotVouchForEachOtherAndCannotAllBeRetired`. With all three down no copy is in reach, and none is lost. A running channel then drops its window so as to go on; no fix was tried. |
+| K2 | Fixed for retirement, and for an event with a waiting standby; impossible while no copy is in reach | `RecordingsTest.newKeepersDoNotVouchForEachOtherAndCannotAllBeRetired`; [entry](bugs/down_keepers_drop_event.md). Only a window of under a minute is dropped, whose segments no origin could serve. |
 | K3 | fixed | `RecordingsTest.halfARecordingIsNeitherHealthy...`; [the design](inventory.md), and [a lost end](bugs/lost_last_change_looks_healthy.md) |
 | K4, clean restarts; an origin away at a takeover on the same encoder | Fixed | `HandoverTest.earlierStandbysCostNoLeapOnTheLastWritersEncoder`; [entry](bugs/needless_leap_drops_event.md) |
 | K4, the origins in reach lack an edition that can come back | Fixed | `HandoverTest.aLongPastIsKeptWhileItMayYetComeBack`; [entry](bugs/spooled_event_leaps.md) |
 | K4, every origin crashes under a waiting standby | Fixed | `HandoverTest.anEventWithAStandbyKeepsItsPastThroughACrashOfEveryOriginIfItsPublisherLives`; [entry](bugs/crash_with_standby_drops_event.md) |
-| K4, a leap where another publisher may have written unseen | Impossible | Numbers that players may have had cannot be used again, and a playlist's numbers have no holes, so the past cannot stay in it. Listing it again under the new numbers would replay it to those who are watching, so that is done only for a finished encoder. [Entry](origin-runs.md) |
-| K4, past 50,000 segments | Not reached | It is a stated limit of the index, with a notice. [Entry](bugs/event_index_grows.md) |
+| K4, a leap where another publisher may have written unseen | Fixed for the recording, if the encoder lists the past; impossible in the running playlist | Numbers that players may have had cannot be used again, and a playlist's numbers have no holes. `HandoverTest.anEventThatLeaptHasItsStartWhileItRuns` is expected to fail. [Entry](bugs/leap_cuts_recording.md) |
+| K4, past 50,000 segments | Open; no new attempt | It needs an index in pages, which is a new format for every home. `LiveAdsTest.anEventOfAnyLengthKeepsItsStart` is expected to fail. [Entry](bugs/event_index_grows.md) |
 | K5, HLS | Fixed | `LongPastTest.aSuccessorReadsWhatWasStillOwed`; [entry](bugs/restart_leaves_past_as_gaps.md) |
-| K5, an MPD leaves out what came before its publisher | Not reached | The manual says so. |
+| K5, an MPD leaves out what came before its publisher | Fixed for the recording; open while it runs | A timeline that grows backwards stopped VLC. `LongPastTest.aRunningMpdHasWhatCameBeforeItsPublisher` is expected to fail. [Entry](bugs/late_mpd_lacks_start.md) |
 | K6, zeroed sectors | fixed | `LostDiskTest.twoLogsWhoseLastAcknowledgedEntryIsZeroedWaitForTheOperator`; [entry](bugs/zeroed_sectors_lose_credit.md) |
 | K6, two old disks | impossible | No disk has the commit, so all three are as in a history without it. If the third has it, it is kept: `LostDiskTest.twoOldDisksTakeWhatTheThirdKept`. |
-| K7 | impossible | With every copy gone the ledger has nothing to go on. Boxes could keep answered receipts, which is a feature. `recover` and `--accept-loss` are the operator's word, and without it the group waits: `LostDiskTest.twoLostDisksWaitForTheOperator`. |
-| K8, with the period's file | fixed | `LedgerRestoreTest.aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked`, also for a file of 0.5.0 whose rows are too small; [entry](bugs/true_word_writes_off_credit.md) |
-| K8, with no file, or one of 0.5.0 that pays enough | impossible | Two histories leave the same evidence, and paying is right in one and pays twice in the other; same entry |
+| K7 | outside promise 4's assumption | With every copy gone the ledger has nothing to go on. Boxes could keep answered receipts, which is a feature. `recover` and `--accept-loss` are the operator's word, and without it the group waits: `LostDiskTest.twoLostDisksWaitForTheOperator`. |
+| K8, with the period's file | fixed | `LedgerRestoreTest.aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked`; [entry](bugs/true_word_writes_off_credit.md) |
+| K8, with no file, or one of 0.5.0 | fixed by refusal | `LedgerRestoreTest.openCreditThatNoFileShowsToBePaidIsNotWrittenOffUnasked`; [entry](bugs/unproven_period_writes_off_credit.md) |
 | K9 | fixed | `ReshapeTest.aGroupThatARestoredControlLacksIsFoundedOnlyOnTheOperatorsWord`; [entry](bugs/lost_group_starts_blank.md). `ledger restore` itself still starts such a group empty if it sees all three folders empty, and says so. |
 | K10 | impossible | Those folders and backups name no cluster, so only the operator can say whose they are. Later ones do: `MigrationTest.aBackupIsConvertedOnlyInItsOwnClusterAndOneThatNamesNoneOnlyAtTheOperatorsWord`. |
 | K11 | fixed | `ClonesTest.eachProvedLeaseIsPaidOnceThroughForksRollbacksAndRestoresOfTheLedger`. A bound of 64 recent starts remains, and [some bound must](recent-starts.md). |
@@ -27,34 +27,34 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K13 | fixed | A lower start is credited too. The same test rolls disks back while batches are up to 20 s late. |
 | K14, K140's totals | fixed | `ClonesTest.theRestOfATotalThatACopyHasClaimedInPartIsPaidLeaseByLease`, and [after a restore](bugs/adopted_close_takes_whole_total.md), with what that leaves |
 | K15, a late key | fixed | `KeyCensusTest`; [entry](bugs/late_key_expires_receipts.md) |
-| K15, a stolen key; over 4,096 blind starts | impossible | The thief's receipts equal honest ones. And a bounded memory must either expire a forgotten start or pay it twice. |
+| K15, a stolen key; over 64 later starts, or 4,096 blind ones | impossible | The thief's receipts equal honest ones. A bounded memory must forget a start, though the bound is a choice, and then either expires its receipts or pays replays. Letting them wait would pay nothing, since the memory never returns, and would hold up the box's later ones. `ClonesTest.aReceiptIsPaidBehindAnyNumberOfLaterStarts` is expected to fail. |
 | K15, two short windows | fixed | `RunCreditTest.twoShortSpellsWithoutAKeyDoNotAddUpToItsLoss`; [entry](bugs/two_spells_expire_a_key.md) |
 | K16, a passing read error | fixed | `ClonesTest.receiptsOfABlindStartOutlastManyStartsThatCannotReadThem`; [entry](bugs/unreadable_blind_receipts_expire.md) |
 | K16, a lost block, a crash before any write, a lost key | impossible | The only proof, or the only key that can claim it, is gone. Paying without them pays for anything. |
 | K17, an overtaken proof | fixed | `RunCreditTest.aProofLongAfterItsRunEndedIsCreditedAndARepeatIsNotSent`; [entry](bugs/paused_box_forgets_its_total.md). One whose grant the ledger has forgotten is still dropped. |
 | K17, over 30 s late; one router or /64 | impossible | [Some limit on a proof must remain](bugs/late_proof_earns_nothing.md). Two homes behind one router look just like [one that pays itself](farming.md). |
 | K18, titles and fallbacks | fixed | `RecallTest.whatWasPublishedUnpublishedOrRankedSinceTheBackupStaysSo`; [entry](bugs/restore_undoes_catalogue.md) |
-| K18, every disk lost | impossible | No server has a copy of the later changes. |
+| K18, every disk lost | outside the promises' assumptions | No server has a copy of the later changes. |
 | K19, emptied servers | fixed | `RecallTest.emptiedServersAreNoWitnessesAndABlindRestoreTakesNoTitleWithoutANonce`; [entry](bugs/emptied_servers_count_as_informed.md) |
-| K19, two purges | not reached | By reading, the note goes only once a purge is in force on every server. |
+| K19, two purges | not a bug, by reading | The note goes only once a purge is in force on every server. A repeat of the other then exits with 2, as after any finished purge. |
 | K20, no pass after a new directory key | fixed | `ReturnPassesTest`; [entry](bugs/off_through_two_rotations_loses_id.md) |
 | K20, not run since 0.4.0; a disk without writes | impossible | Such a home can show only a key that is retired or dropped, as its thief would. |
-| K20, revoked through a retirement | not reached | By reading, it returns with its pass, as a home that was off does. |
+| K20, revoked through a retirement | not a bug | `ControlServerTest.aHomeThatIsRevokedThroughARetirementComesBackWithItsId` passed with no change. |
 | K21, a passing read error | fixed | `AllowanceTest.aCountThatCouldNotBeReadIsTakenBackAtALaterStart`, `DiskCacheTest.aListThatCannotBeReadCostsNoSegment`; [entry](bugs/passing_read_error_costs_month.md) |
 | K21, a box of 3c44df0 | impossible | It has lent and stored no count. Any guess below the limit may pass the limit. |
-| K22 | Impossible | A paused player sends nothing, and so cannot be told from one that has left. Any bound on keeping a replaced edition fails a longer pause, and none fills the disks. [Entry](bugs/paused_viewer_loses_edition.md) |
+| K22 | A choice | A paused player sends nothing, and so cannot be told from one that has left. Any bound in time fails a longer pause. Keeping each name's last replaced edition would not, but can double the disks. [Entry](bugs/paused_viewer_loses_edition.md) |
 | K23, a mount point or link | fixed | `RecallTest.aReplicasFolderThatLeadsToAnotherDiskIsRestoredThere`; [entry](bugs/restore_over_mount_point.md) |
 | K23, power cuts of boxes and origins; Ratis after its close | not reached | |
 | K24 | impossible | Without the close's backup nothing records which leases it paid. The group closes nothing until the operator accepts that: `ReconcilerTest.noPeriodClosesOnAWordAloneUntilReplaysAreAccepted`; [entry](bugs/known_replay_paid_twice.md). After a million receipts it [refuses the name](bugs/backup_ends_doubt_too_soon.md). |
 | K25, K130 | fixed by refusal, but for ids from `Allocate` or `Load`, and after `recover` | K19's test, and `RecallTest.aRestoreAmongServersWhoseDisksMayAllBeOldTakesNoTitleWithoutANonce`; [entry](bugs/old_disks_hide_repeated_ids.md). Promise 1 keeps its clause for the rest. |
-| K26 | A kept `Title`: fixed. An unheard server's live number: not reached. | `GivenIdsTest`. [Entry](bugs/kept_title_gives_other_bytes.md) |
+| K26 | Fixed | `GivenIdsTest`, [entry](bugs/kept_title_gives_other_bytes.md); `CutOffServersTest`, [entry](bugs/reused_id_keeps_old_edge.md) |
 | K27, replaced with the same size and sample | Fixed, where the source gives versions | `SourceBytesTest.aFileThatIsReplacedUnreadIsRefusedThoughItsSizeAndSampleStay`. [Entry](bugs/old_playlist_new_segments.md) |
 | K27, replaced between manifest and sizes | Fixed | `SourceBytesTest.aPackageWithoutKeysWhoseManifestsFollowItsSegmentsIsRefused` |
 | K27, half replaced before `publish` began | Impossible in general | Every answer is that of a package at rest that was spliced from two encodes, which is legal. The title has what the source gives its own players. [Entry](changing-sources.md) |
 | K27, only a key's URL differs, under `--source-varies` | Impossible | A key that cannot be read cannot be compared. Without the flag it is refused: `SourceBytesTest.aPackageThatIsEncryptedAnewAfterItsPlaylistWasReadIsRefused` |
 | K28, Latin-1, compressed, or a live rendition's first | Fixed | `FormatsTest.norIsAnyOtherAnswerThatIsNotWhatThePlaylistDeclares`, `MessagesTest`. [Entry](bugs/message_looks_like_ciphertext.md) |
-| K28, valid in its role; like ciphertext, with a segment's size; binary, as a key of sample encryption | Impossible | A sound source may send the same bytes. The README keeps the second. |
-| K28, local files | Not reached | They are not judged. |
+| K28, valid in its role; like ciphertext, with a segment's size; binary, as a key of sample encryption | Impossible | A sound source may send the same bytes. `MessagesTest.soIsOneOfASizeThatASegmentCanHave` is expected to fail. |
+| K28, local files | Not a bug; nothing was run | A local file has no status to be wrong about. It is the operator's package, and players get its bytes as they would from a web server. |
 | K29, MP4 and low-latency DASH; the next is a later range | Fixed | `GrowingFilesTest`, `LiveFilesTest`. [Entry](bugs/shaka_low_latency_is_cut_short.md) |
 | K29, a file that looks finished and grows later | Impossible | Until it grows it equals a finished one, and any fixed wait can be outlasted. By then the next sequence number is signed and played. `StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` is still expected to fail. |
 | K30 | Not a bug | Each flag vouches for what no reader can tell, and the default is safe: `HttpSourceTest.anAnswerThatMayHaveBrokenOffIsNotTakenForTheFile`, `LiveTimelineTest.norIsItIfTheEncoderKeepsItsInitialisationSegmentAndIsLateWithItsFirst` |
@@ -64,11 +64,11 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K32, old origins hide an uncounted standby | Impossible | No server has a trace of that standby, so the publisher sees what it sees after a plain crash. Leaping then would cost every event its past. [Entry](counted-standbys.md) |
 | K33 | Fixed | `LiveChangesTest.aNameThatWasForgottenLongAgoDoesNotGiveTheNextRunsBytes`; [entry](bugs/expired_name_is_reused.md) |
 | K34 | A choosing query: fixed. Unverified or changed bytes: impossible. | [Entry](bugs/fallback_drops_choosing_query.md). A redirected player's bytes never pass the box, and one that is cut off can get neither their hashes nor word of a new edition. |
-| K35, the encoder goes back a few numbers | Fixed, but for three cases in the README | `LiveAdsTest.anEncoderThatGoesBackAFewNumbersSharesNoneWithItsFallbackForAnotherFile`; [entry](bugs/fallback_has_other_numbers.md) |
+| K35, the encoder goes back a few numbers | Fixed, but open for three cases in the README | `LiveAdsTest.anEncoderThatGoesBackAFewNumbers...`; `norDoesATwinEncoderThatTakesOver` is expected to fail. [Entry](bugs/fallback_has_other_numbers.md) |
 | K35, it skips some while its publisher restarts | Not a bug | `HandoverTest.numbersThatAnEncoderSkipsWhileItsPublisherRestartsStayItsOwn` passed with no change to the numbering. |
-| K36, `append_list` | Impossible | The fallback gives one segment the count 1 and later 0, and the gateway may not change a count. No playlist agrees with both, and the gateway does not write the fallback's. Its test stays expected to fail. [Entry](bugs/fallback_has_other_discontinuity_count.md) |
-| K36, playlists' counts differ for good | Fixed for three triggers | A new rung, one that returns, and a doubled tag; [entry](bugs/new_rung_counts_from_zero.md). A changing key and a full window were not reached. |
-| K37 | Two initialisations and a second map: fixed. An order that the old index never stored: not reached. | `StretchesTest`. [Entry](bugs/earlier_title_has_first_initialization.md) |
+| K36, `append_list` | Impossible | The fallback gives one segment the count 1 and later 0, and the gateway may not change a count. No playlist agrees with both, and the gateway does not write the fallback's. Leaving out a tag before the very first segment would agree with ffmpeg later, and disagree for good with an encoder that counts it. Its test stays expected to fail. [Entry](bugs/fallback_has_other_discontinuity_count.md) |
+| K36, playlists' counts differ for good | Fixed for three triggers | A new rung, one that returns, and a doubled tag; [entry](bugs/new_rung_counts_from_zero.md). A changing key and a full window are no bugs: in `EncodersCountsTest` every segment keeps the encoder's numbers. |
+| K37 | Two initialisations, a second map and an HLS order that the old index never stored: fixed. That order in DASH: open. | `StretchesTest`. [Entry](bugs/earlier_title_has_first_initialization.md), [and the order's](bugs/earlier_title_loses_repeats.md) |
 | K38 | Fixed, for what is published from now on | `RandomLaddersTest`. [Entry](bugs/unsampled_rungs_are_mixed.md) |
 | K39 | Fixed | `HandoverTest.aPublisherThatIsCutOffEndsNothingUntilControlOrEveryKeeperAnswers`; [entry](bugs/cut_off_site_ends_programme.md), which says what no publisher can tell |
 | K40 | Fixed | `ChannelTest.aPausedStandbyWaitsForTheNamesNextChannelUnlessItsOwnWasUnpublished`; [entry](bugs/paused_standby_takes_new_channel.md) |
@@ -80,21 +80,21 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K43, a `SegmentList` drifts | Not reached | By reading, players get the times that the source states. |
 | K43, a viewer returns; thumbnails | See [the gateway's](gateway.md) | |
 | K44, `index` and `bitstreamSwitching` | Fixed | `SourceBytesTest.anMpdNamesNoFileThatTheTitleLacks`. [Entry](bugs/template_side_files_missing.md) |
-| K44, an unknown tag at a spliced window's head | Impossible | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
-| K44, a dead backup stays listed | Not reached | The source's own top playlist lists it too, and it pages as frozen. |
-| K45 | Not reached | None of its three sightings was repeated. |
+| K44, an unknown tag at a spliced window's head | Impossible from one playlist; telling by several was not tried | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
+| K44, a dead backup stays listed | Fixed for a recording; not a bug while the channel runs | Players read a top playlist once, and need a backup that returns. [Entry](bugs/recording_offers_dead_rung.md) |
+| K45 | The 404s were not repeated; the other two were not reached | [One run](live-sightings.md) |
 | K46 | fixed | By [nonces](nonces.md) and terms, so repair need compare no hashes: `OriginUploadsTest.noHomeGetsTheFirstRunsBytesFromADiskThatReturnsAfterAResume`, `ReusedIdTest`, `OriginsTest.anOriginRefusesOtherBytes...` |
 | K47 | Not a bug of this code | It was seen only on [unreleased work](unreleased-work.md), where it is still untraced. `PlacementBenchTest` and the new `MixedRoutersTest` pass, and the second catches a [planted](planted-faults.md) wrong pair. |
 | K48, a paused replica | fixed | `RecallTest.aRestoreIsRefusedBesideAReplicaThatIsPausedElsewhere`; [entry](bugs/restore_beside_paused_replica.md) |
 | K48, a good end | fixed | `LiveExitTest`; [entry](bugs/good_end_exits_with_1.md) |
 | K48, `apply` on new hosts | not reproduced | The first `apply` passed in a run with every server new. Old hosts that drop packets were not tried. |
-| K48, `purge` from another folder | not reached | Control keeps no purged name. |
+| K48, `purge` from another folder | a choice | Control keeps no purged name, and [a mistyped one must fail](bugs/repeated_purge_is_refused.md). Its answer, that there is no such title, is true. |
 | K48, `purge` without an answer; `init` | fixed | `UnansweredPurgeTest`, `InitCommandTest`; [entry](bugs/unanswered_purge_cannot_be_repeated.md) |
 | K49, a freed disk | fixed | `CacheRoomTest`; [entry](bugs/freed_box_stays_unhealthy.md) |
 | K49, a sound shard blamed | fixed | `OriginOutageTest.anOriginThatWasCutOffBlamesOnlyAShardThatStaysSilent`; [entry](bugs/lone_origin_blames_shards.md) |
 | K49, `UNAVAILABLE`; an idle leader's disk | not reached | |
 | K50, pay over playback | Not a bug | Verified bytes are paid whether or not they are played (docs/ledger.md). On a starved machine, the audit's `drill` had 18,797 acknowledgements, and each receipt was for just what its holder proved. |
-| K50, a lost report; bytes that no player got | Open | [Both are reproduced](bugs/played_figures_are_inexact.md) by tests that are expected to fail. No fix was built. |
+| K50, a lost report; bytes that no player got | Fixed, unless the report's scheduler dies without reading it: impossible | A home cannot tell that from one that counted it and died. `PlayedTest`, [entry](bugs/lost_report_is_never_counted.md); `PilotTest`, [entry](bugs/played_figures_are_inexact.md) |
 | K50, a cut between rows; a host left out | Fixed | `CutRecordTest`; [the entry](bugs/check_passes_cut_between_rows.md) |
 | K51, K139 | Fixed | `SourceSecretsTest.aPrivateSourcesKeyIsCopiedOnlyIfAsked`, `soIsAPublicOnesSinceItsSourceMayAdmitThePublisherByItsAddress`. [Entry](bugs/public_key_guarded_by_address.md) |
 | K52 | Fixed, but for the README's row | `SourceSecretsTest.aCredentialThatTheSourceRepeatsReachesNoHome`, `norDoesAShortOneOrOneThatTheSourceGave`. [Entry](bugs/session_token_reaches_homes.md) |
@@ -102,18 +102,18 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K54, K138 | impossible | While one token enrols many homes, colluders sign just what honest homes would. [The ceiling](farming.md) bounds it. Periods that were closed without one have been paid. |
 | K55, K62, K63 | not reached | Each needs a new design of keys, hashes or the transport. |
 | K56, by enrolling again | impossible | A token that enrols anyone enrols it, until that is replaced. |
-| K56, a restarted shard's grants | not reached | |
+| K56, a restarted shard's grants | open, no fix tried | `OldDirectoryTest.aRevokedHomeAlsoLosesThoseFromBeforeItsShardRestarted` is expected to fail. Grants outlive their shard on purpose, and it cannot know whom to tell. |
 | K57 | fixed | `RecallTest.aTokenThatWasReplacedAfterTheBackupStaysReplacedThoughEveryDiskIsLost`, and [a late server](bugs/late_server_revives_token.md) |
 | K58 | fixed | `KeyRotationTest.everyTitleThatIsListedBeforeTheRetirementIsSignedAgain`; [entry](bugs/retirement_misses_late_title.md) |
 | K59, K137: a liar that knows the queue, or has a clock 1% slow | No longer as recorded | At a limit of 16 Mbps, behind 7 to 200 ms, the household keeps 79 to 99%, where [16% was recorded](false-arrivals.md). Two of those ten miss the mark of 80% by a point. `PeerCongestionTest.behindAShortBufferALiarUnderALowLimitLeavesTheHouseholdMostOfItsLine` pins three. |
 | K59, K137: one that really delays packets | Open; no fix was tried | It leaves 37 to 49% behind 200 ms, and its round trip is that of a long route. `PeerCongestionTest.aViewerThatDelaysPacketsByWhatTheQueueDoesNotLeavesTheHouseholdItsLine` is expected to fail. |
 | K59, K137: false acknowledgements | Not reached | Skipped packet numbers would expose those, but not the liar above. |
-| K60, K127 | Open, as before | [Hoarding](hoarding.md) has the earlier try. `LiarsTest.aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve` still fails, as expected. Ranks and false reports were not reached. |
+| K60, K127 | Open; impossible without a cost to honest homes | [The argument](hoarding.md#why-slots-cannot-be-fewer-than-grants); no new code was tried. `LiarsTest.aLiarHoldsNoMoreSlotsThanAnHonestHomesTwelve` is expected to fail. Ranks and false reports were not reached. |
 | K61 | impossible | A home of 0.4.0 sends [the same review](bugs/old_homes_sink_honest_boxes.md) of an honest box. |
 | K64 | impossible | To a home or server that has not heard of the change, the thief is the owner. |
-| K65 | not a bug: the overload ends with the load | 25 s after 200 channels became 40, in [one run](bugs/origins_collapse_under_channels.md) with two origins. While it lasts every channel fails. Forty origins were not run. |
+| K65 | The overload ends with the load. That every channel fails meanwhile is open, and no fix was built. | `IntakeTest.aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess` is expected to fail. [Entry](bugs/origins_collapse_under_channels.md). Forty origins were not run. |
 | K66 | impossible | The two that are away may have committed what the third lacks, and the returning disk may be old: `LostDiskTest.laggardAndForgetfulFollowerWaitForTheDeadLeader`. Likewise `RejoinTest.twoDisksFromBeforeARestoreDoNotOutvoteTheThird`. |
-| K67 | fixed for 25 s; the 12.5 s was not reached | `HungOriginTest.anUploadReturnsToAnOrigin...`; [the entry](bugs/hung_origin_holds_publisher_up.md) |
+| K67 | Fixed for 25 s; the 12.5 s was not repeated | `HungOriginTest.anUploadReturnsToAnOrigin...`; [the entry](bugs/hung_origin_holds_publisher_up.md); [one run](live-sightings.md) |
 | K68 | Fixed | `LiveChangesTest.anEncoderThatRestartsWithOneRenditionIsFollowedAfterAMinuteAndBackAgain`; [entry](bugs/ladder_to_lone_playlist_stands_still.md) |
 | K69, origins restart cleanly while control is away | Fixed | `LiveOriginsTest.aPublisherGoesOnInItsEditionWhenEveryOriginHasRestartedCleanly`; [entry](bugs/origin_restart_needs_control.md) |
 | K69, they all crash while control is away | Impossible | Their disks look like copies from before a takeover, and only control knows of standbys. [Entry](origin-runs.md) |
@@ -122,66 +122,73 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K69, an MPD's clock differs | Fixed, if the MPD names its clock | `MpdTimeTest.segmentsAreCountedByTheClockThatTheSourceNames`; [entry](bugs/source_clock_is_ignored.md) |
 | K70; K71, a silent server | impossible | The silent may know of a revocation, a key or a lower cap, or hold the share. So going on takes the operator's word: `control waive`, `control resume` or `apply --stopped`. |
 | K71, every server on new hosts | not a bug | In one run of real processes, control resumed by itself. |
-| K72 | reproduced, not fixed | At a load of 550 on 32 cores, new groups in two of three runs of `LostDiskTest` went through 9 to 14 terms in 60 s, and committed nothing. The election timeout does not grow after a failed term. |
+| K72 | fixed | `ElectionTimeoutTest`; [entry](bugs/slow_votes_elect_nobody.md) |
 | K73 | Not reached | |
-| K74, servers' messages | open | `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`; [entry](bugs/servers_nonsense_stops_homes.md) |
+| K74, servers' messages | Fixed | `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, once over 400 seeds; [entry](bugs/servers_nonsense_stops_homes.md) |
 | K75 | Fixed for two slow stores | `ReadSharesTest`. Several more, one after another, can still take every search until their first reads end. [Entry](bugs/two_slow_stores_stop_third.md) |
-| K76 | 16 MiB segments: not a bug; 512 waiting calls: not reached | [One run](bugs/origins_collapse_under_channels.md) with 512 MB of heap. 800 calls at once failed, mostly before a peer was paused. |
+| K76 | 16 MiB segments and 512 waiting calls: not a bug | [One run](bugs/origins_collapse_under_channels.md) with 512 MB of heap. `DiskCallsTest` shows that the 513th call is told to try again, on the pool alone. |
 | K77, a box's reads | fixed | `RolesTest.aDiskWhoseReadsHangIsReportedAndNoLongerWaitedFor`; [entry](bugs/box_waits_for_hung_reads.md) |
 | K77, a held-back publisher | gone | Nothing holds a publisher back since 0f4df994, which removed that wait. |
 | K77, `popularity` | not reached | [Its likely cause was mended](titles-on-demand.md) before 0.5.0. |
 | K77, `close` | fixed | `LedgerGroupTest.aCloseGivesUpOnOneThatIsPaused`; [entry](bugs/full_disk_blames_the_ledger.md) |
 | K77 | `publish`: fixed | `HungOriginTest.anUploadsChecksDoNotWaitForADiskThatHangs`. It waits 10 s, once. |
 | K78, an earlier release; a colon | impossible | It cannot read later entries, and Java cannot escape a colon in a class path. The launcher [now names it](bugs/colon_in_path_stops_program.md). |
-| K78, another user's folder | not reached | It is refused on purpose, since the log may hold keys. |
+| K78, another user's folder | a choice | It is refused on purpose, since the log may hold keys. |
 | K79 | Fixed | `DrillTest.aFolderThatAnotherRunIsUsingIsLeftAlone`; [the entry](bugs/second_drill_deletes_first.md) |
 | K80 | Impossible | HTTP cannot refuse after the head, and short ranges cut every healthy play in ffmpeg. Its case stays. [Entry](bugs/long_range_is_dropped.md) |
 | K81 | Impossible beyond the margin, as K135 | Its case held in one run, at a load of 481: the longest of 192 silences was 5.1 s. Nothing was changed for it, so it stays. [Entry](bugs/starved_box_answers_late.md) |
 | K82 | Fixed | `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`. [Entry](bugs/first_fetch_is_late.md) |
 | K83 | Fixed where the network thread was busy; otherwise not cleared | The same test. At a load of over 400, 22 of 283 fetches of 10 to 70 ms ended late, by 4.5 ms at most. Two were later than a sleeping thread beside them was held up. |
 | K84, K129, credit, and a blind clone | fixed | K11's test, and [entry](bugs/blind_clone_never_stands_back.md) |
-| K84, K129, slots until both are heard | impossible | [Each sees what a lone box sees](several-starts.md#left), unless all lending waits for the ledger. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. |
-| K85, K133 | placement: fixed; enrolment and receipts: open, no fix tried; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and `enrolment_passes_cap` as a known issue. The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
+| K84, K129, slots until both are heard | the first time: impossible; each hour after: open, no fix tried | [Each sees what a lone box sees](several-starts.md#left), unless all lending waits for the ledger. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. |
+| K85, K133 | placement, enrolment and receipts: fixed, but open while their senders are cut off from the origins; the kernel's own packets: impossible | [From the wire](bugs/placement_passes_cap.md), with `PlacementUnderCapTest`, and [`DuesTest`](bugs/enrolment_passes_cap.md). The kernel answers, acknowledges and resends without asking, so only a shaper bounds that. Traffic between servers goes to no home. |
 | K86, K136 | impossible for the cap; verifying was not tried | The fallback is for homes that may reach no server, and those cannot share a budget. It is off by default. Verifying needs a proxy in place of the redirect. |
-| K87 | a removed scheduler: open; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible; replaced witnesses: not reached | `DirectoryShareTest.aSchedulerThatIsRemovedWhileCutOffStillCounts` is expected to fail. No fix was built: a lease would cut every cut-off site's look-ups to 4 KB/s. For the three, see K134. |
-| K88 | impossible | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
+| K87 | a removed scheduler: fixed; an untrue `--stopped`, 0.4.0 and a hidden freeze: impossible | [Entry](bugs/removed_scheduler_keeps_sending.md). For the three, see K134. A moved origin that boots among replaced witnesses takes an untrue `--stopped` too, since that word now covers them. |
+| An origin's folder on another machine, at another address | impossible, with one or two origins | [It is the same as a snapshot](bugs/origin_from_snapshot_doubles_cap.md) whose original is cut off and sending. One of two must serve alone, so there is no lease to wait out. With three or more the share follows by itself. |
+| K88 | impossible for a cap of 0, and for 0.4.0; a choice between 0 and 0.09 Mbps | A revocation cannot arrive in 0 bytes, and 0.4.0's scheduler has no limiter to tell. |
 | K89 | fixed, but no machine was suspended | `LeasedCapTest.aShareStaysPutWhileMostOfControl...` and `MovingShareTest` catch [the planted faults](planted-faults.md) |
 | K90 | impossible | A refusal is bytes too, so callers without limit cannot all get one under a cap. The connection is closed within 1.5 s, and the home tries another server. |
-| K91 | One cause fixed; still open | `CatchUpOutageTest`. On real processes the fallback was withdrawn 1 s after `set` returned, and still took one request. [Entry](bugs/fallback_is_offered_in_a_shortage.md) |
+| K91 | One cause fixed; the rest was not repeated | `CatchUpOutageTest`. In one more run with hls.js and Shaka Player, the fallback was withdrawn 1 s after `set` returned, and took no request in 30 s. [Entry](bugs/fallback_is_offered_in_a_shortage.md) |
 | K92, a jump back | fixed | `AllowanceTest.aCalendarThatJumpsBackDoesNotHideAWriteThatHangs`; [entry](bugs/jump_back_hides_stuck_count.md) |
 | K92, both calendars wrong | impossible | The box has [no other source of the date](bugs/lagging_calendar_resets_limit.md). |
-| K94 | Open, as before; no new try | `SearchTest.twoOrdinaryWorldsMeetTheMarks` still fails, as expected. [Earlier tries](bugs/worlds_collapse.md). |
+| K94 | Open after one more small try | Copying during an outage gained nothing. `SearchTest.twoOrdinaryWorldsMeetTheMarks` is expected to fail. [The tries](bugs/worlds_collapse.md). |
 | K95 | Fixed behind short queues; open behind one of 2 s | [The entry](bugs/sudden_squeeze_refuses_all.md) |
-| K96, K97 | Not reached | |
-| K98, K131 | open | The fix was [undone](bugs/thin_line_fetches_twice.md). Three of `SmallSharesTest` are expected to fail; [the entry](bugs/home_keeps_to_one_origin.md) |
-| K99 | Open, as before; no new try | Seed 910533 still fails, as [no cache holds a run](bugs/top_rung_returns_late.md). 910719 and 930772 pass, the second perhaps by chance. |
-| K100, K101, K102 | Not reached | |
+| K96 | Not reproduced | `double-storm` at a fortieth, with half its live crowd and without its outages, refused 231 of 36,177 requests for `library` and 186 for `gateway`. The outages were not run. |
+| K97 | Not reproduced, up to a sixth of the region | [The entry](bugs/region_keeps_refusing.md) |
+| K98, K131 | Fixed | [The entry](bugs/home_keeps_to_one_origin.md) |
+| K99 | Open after a try | It halved the downgrades of seeds 910533 and 921860, where [no cache holds a run](bugs/top_rung_returns_late.md), and was not kept. |
+| K100 | Not reached | It needs overloaded hosts. |
+| K101 | Open, as part of K94; no fix was tried | `caches-2x` refuses 874 on its own seed, where six seeds gave 19 to 1,102 before. Nearly all are lowest rungs, for lack of capacity. The worlds of players that cannot read ahead were not run. |
+| K102 | A new cause is fixed | [The entry](bugs/crowd_counts_on_origin.md). The two old sightings were of relays that have since been replaced, and were not run again. |
 | K103 | Fixed | [The entry](bugs/live_advice_ignores_free_cap.md) |
 | K104 | Fixed | `LiveDatesTest`; [entry](bugs/hlsjs_freezes_after_one_window.md) |
-| K105 | Tuning in, or a restart, during an outage: open. A box that is away for a window: not a bug in this run. | A fix [was undone](bugs/dashjs_tuning_in_during_outage_freezes.md). With its box paused for 22 s while the encoder restarted, dash.js played on. |
+| K105 | Tuning in during an outage: fixed, but open just after a restart of the publisher or a scheduler. A box that is away for a window: not a bug in this run. | [Entry](bugs/dashjs_tuning_in_during_outage_freezes.md). With its box paused for 22 s while the encoder restarted, dash.js played on. |
 | K106 | Not reached | A script for it could not run. |
-| K107 | A new edition: fixed. A new period: not a bug. An outage longer than the window: open, with no test. | `HandoverTest.anMpdsFirstTemplateGoesOnLeadingToItsProgrammesSegmentsAndToNoOthers`. After an encoder's restart, mpv showed nothing for 50 s, from nginx too. [One cause](bugs/live_dash_misses_fallback.md) of the last is gone, but mpv still stood after its publisher was paused for 28 s of a 20 s window. |
+| K107 | A new edition: fixed. A new period: not a bug. An outage longer than the window: not repeated. | `HandoverTest.anMpdsFirstTemplateGoesOnLeadingToItsProgrammesSegmentsAndToNoOthers`. After an encoder's restart, mpv showed nothing for 50 s, from nginx too. [One cause](bugs/live_dash_misses_fallback.md) of the last is gone, though mpv once stood after its publisher was paused for 28 s of a 20 s window. In a later run of that, it showed 453 of the next 500 pictures, and 409 from nginx. |
 | K108 | Not a bug | After about 4.6 s of refused connections, hls.js, dash.js and mpv all stopped, from nginx too. A takeover before the restart was not run. |
 | K109 | A restart across the end, and ffmpeg: fixed. `dashsink`: not a bug in this run. | `ChannelPlayerTest`. [Entry](bugs/live_dash_does_not_end.md). A `dashsink` channel ended, and its publisher exited with 0. |
-| K110 | Four gaps: not a bug. A segment out of reach: not reached. | Shaka Player showed 65 of 200 pictures across 8 s of gaps, and 66 from nginx, and then played on. |
-| K111 | Dated HLS after a restart: not a bug. The rest: not reached. | Shaka Player showed 172 of 200 pictures across ffmpeg's restart, and 150 from nginx. |
-| K112 | Reproduced; no fix was tried | Two hls.js under a cap of 4 Mbps lost 6 and 8 s of 45, and none from nginx on a line of that rate. |
+| K110 | Four gaps: not a bug. A segment out of reach: not a bug. | With origin and nginx both out of reach for 50 s, hls.js gave up on each at the same picture. Shaka Player showed 65 of 200 pictures across 8 s of gaps, and 66 from nginx, and then played on. |
+| K111 | Dated HLS after a restart: not a bug. The top rung: open, with no steady test. The rest: not reached. | After 30 s of shortage, hls.js and Shaka Player were still low 40 s later in one run, at a load of 100, and back within 20 s in another. Shaka Player showed 172 of 200 pictures across ffmpeg's restart, and 150 from nginx. |
+| K112 | Reproduced; no fix was tried | Two hls.js under a cap of 4 Mbps lost 6 and 8 s of 45, and none from nginx on a line of that rate. In a later run, on rungs of 0.3 and 2.8 Mbps, they lost 1 and 2 s, starts included. |
 | K113 | A segment of over 20 s: fixed. Stalls from boxes: not reached. | `GatewayTest`. [Entry](bugs/slow_segment_stops_vlc.md) |
-| K114 | Not a bug in these runs. GStreamer from boxes: not reached. | `playbin` and `playbin3` showed all 80 pictures of 1 s segments from the origin. ffmpeg showed all 700 of live DASH. hls.js on `append_list` and dash.js each showed 100 of 100. With `data:` keys and byte ranges, ffmpeg showed one segment, and none from nginx. |
-| K115 | Not reached | |
+| K114 | Not a bug in these runs | From boxes alone, `playbin` and `playbin3` each showed all 120 pictures of 1 s segments. `playbin` and `playbin3` showed all 80 pictures of 1 s segments from the origin. ffmpeg showed all 700 of live DASH. hls.js on `append_list` and dash.js each showed 100 of 100. With `data:` keys and byte ranges, ffmpeg showed one segment, and none from nginx. |
+| K115 | Not repeated for a hung disk; the other four were not reached | [One run](live-sightings.md) |
 | K116: no shard answers; starting origins | Fixed | [The entry](bugs/home_stays_at_useless_origin.md) |
 | K116: a second stall | Not reproduced | `TwoOriginsTest.theOnlyOriginThatHasATitleIsWaitedForThroughEachOfItsStalls` passed before any change. |
-| K116: an outage of over 8 s; signed URLs | Not reached | |
+| K116: an outage of over 8 s | Not a bug, by reading | No origin can serve then, and the early refusal is [a fix](bugs/dead_origin_refused_late.md). |
+| K116: signed URLs | Not reached | |
 | K117, a dead scheduler | fixed | `HomeSourcesTest.aSchedulerThatDiesWhileControlKeepsTheHomeWaitingIsLeftAtOnce`; [entry](bugs/search_keeps_home_at_dead_scheduler.md) |
 | K117, no server in reach | impossible | Only a server can tell a home of a title, or of its fallback. |
 | K118 | Fixed | [The entry](bugs/restarted_holder_is_avoided.md) |
 | K119 | Open, as before; no new try | A witness is an address that the home has no flow to, and such a cluster has only one that answers greetings. `ReachTest` has the expected failure. |
 | K120 | Not reached | |
-| K121: three slow far boxes | Fixed if they are over a minute apart | `NeighboursTest.slowBoxesThatAreMinutesApartShowNoFullLink`, seen to fail without it. Closer ones still count as [a full link](bugs/one_slow_far_box_shuts_region.md). The other triggers were not reached. |
-| K122, K123 | Not reached | |
+| K121: three slow far boxes | Fixed if they are over a minute apart | `NeighboursTest.slowBoxesThatAreMinutesApartShowNoFullLink`, seen to fail without it. Closer ones still count as [a full link](bugs/one_slow_far_box_shuts_region.md). |
+| K121: a first segment on a thin line | Open after a try | [The entry](bugs/thin_start_leaves_its_boxes.md). The other triggers were not reached. |
+| K122 | Open; no fix was tried | World 5071 downgrades 7,229 and 7,381 on two seeds, and 1,424 and 2,664 with 0.4.0. Its cap is full, and over half of live requests are lowered. `SearchTest.thinChannelsUnderASmallCapKeepTheTopRung` is expected to fail. |
+| K123 | Not reached | |
 | K124, a detour; other ads, for `publish` | Fixed | [Entry](bugs/passing_trouble_at_source_lasts.md). An origin's renewal of an in-place title with other ads was not reached. |
 | K124, a URL works once | A playlist's: not a bug. A segment's: not reached. | `CdnTest.aPlaylistsUrlMayWorkOnlyOnce` |
-| K124, the first address is down | Open | `SecondAddressTest`, expected to fail. The same entry. |
+| K124, the first address is down | Fixed | `SecondAddressTest`. [Entry](bugs/source_has_only_first_address.md) |
 | K124, key hosts alternate | Impossible, if the key cannot be read | It looks like a new key. By reading, keys that can be read are compared. |
 | K124, a second run of one package | Not reached | The earlier run fails [by design](nonces.md). |
 | K125 | impossible | A released home cannot read a nonce, and leaving that out brings K25 back. |
@@ -189,21 +196,23 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K132 | fixed | `apply` refuses; see K2 |
 | K134 | impossible | One of one or two origins must serve alone, so only the operator can say that it is off. No lease binds a program that takes none, or a host whose clocks all stand still. With three or more, a lease's end replaces `--stopped` for a new host under the same name: `SeatTest`. |
 | K135 | Impossible | A process that is not run cannot answer, and for any margin it can be stopped for longer. |
-| K140, three minutes | not reached | It is the cost of [one receipt for a grant](totals.md). |
+| K140, three minutes | a choice | It is the cost of [one receipt for a grant](totals.md). |
 | K141 | impossible | As K6 and K66. |
 | K142, a cut-off standby | impossible | It would be a second writer. |
 | K142, `inbound_mbps`; a dead scheduler's boxes | not reached | |
 | K143, "give a ladder dates" | Fixed | As K104. The advice has left the manual. |
 | K143, dash.js after a leap over lost segments; VLC | Not reached | |
-| K147 | Open | Both tests are seeded and in virtual time, so only a change of code can flip them. The cause is the known issue `top_rung_returns_late`, for which no new fix was tried. Thirty new seeds passed. |
+| K147 | Open | Both tests are seeded and in virtual time, so only a change of code can flip them. The cause is the known issue `top_rung_returns_late`, which is still open. Thirty new seeds passed. |
 | K148, congestion | Open | Under three other seeds, 173 of `PeerCongestionTest`'s 174 runs passed. One left the household 77% for 80%, and is now `norDoesItWithOtherDraws`, expected to fail. No fix was tried. |
-| K148, `OverloadTest` | Not reached | It passes at 1489b13f. Other seeds were not tried. |
+| K148, `OverloadTest` | Open, as part of K95 | Under three other seeds, 56 of its 57 ordinary runs passed. [The entry](bugs/sudden_squeeze_refuses_all.md#more-tries-behind-2-s) |
 | K149, `RecallTest` | not reproduced | `whatOnlyTheLastServerToReturnKnowsComesBackInForceBesideLaterChanges` passed in both runs of its class on a busy machine. |
 | K149 | not a bug, for the two tests of origins | Both failed to set their own scene: [an index had reached one origin only](bugs/hung_disk_stops_takeover.md), and [the one viewer never met the damage](bugs/empty_origin_hides_live_recording.md). Those causes are from reading. Both passed at least twice more on a busy machine. |
 | K150 | Not a bug of this code | `PlacementBenchTest`, `OldLogsTest` and `RelaysTest` passed in the whole suite at 1489b13f. `JoinersTest` is only in the unreleased work. |
 | K151 | Not reached | The upgrade audit was not run. |
 | K153 | Not a bug | At 1489b13f the whole suite listed 14 tests as skipped. Each is an expected failure, and none lacked anything of the machine. |
-| K93 | Not reached | |
+| K154 | Done | [A second reading](second-reading.md) put back what the changed tests had lost, and says which stay looser. [Another](impossible.md) judged the verdicts of "impossible". |
+| K93 | Judged at a sixth of a region, and not beyond | With 129,630 boxes, [all five promises were kept](bugs/region_keeps_refusing.md#a-sixth-at-ccaf7ef0). |
+| a12 | Not a bug, by reading | Boxes are scored by the prediction, as promised; only one in a thousand leaves within a minute. In a jam a silent source is still replaced, and a race would only [lengthen the shared queue](backing-off.md). |
 
 ## Leads without an id
 
@@ -211,11 +220,11 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 |---|---|---|
 | A freed disk does not rejoin | fixed | [Entry](bugs/freed_disk_does_not_rejoin.md) |
 | Health does not name a full disk | fixed | [Entry](bugs/election_hides_full_disk.md) |
-| `control resume` on new hosts asks for a restart | fixed, with no JUnit test | [Entry](bugs/control_port_change_passes.md) |
+| `control resume` on new hosts asks for a restart | fixed | `ReshapeTest.controlResumesOnNewHostsAndNamesTheNextStep`, written after the fix. [Entry](bugs/control_port_change_passes.md) |
 | A server that restarts cannot pass a waiver on | left | A witness must not forget what it once said, and one that has only a peer's word may have. `control waive` can be repeated. |
 | A middle admin token | fixed | [Entry](bugs/second_admin_token_is_forgotten.md) |
 | The root of exFAT | fixed | [Entry](bugs/exfat_root_looks_copied.md) |
-| Slewed clocks | not fixed | The manual now names chrony's setting. Reading `CLOCK_MONOTONIC_RAW` in `Loop` was not tried. |
+| Slewed clocks | fixed for the cap | `SlewedClockTest`; [entry](bugs/slewed_clock_passes_cap.md). Promise 3 keeps the assumption that it always had. |
 | ChannelFrozen and NoOrigin | fixed | [Entry](bugs/two_alerts_stay_silent.md) |
 | Watchers are not authenticated | fixed | [Entry](bugs/strangers_hold_up_commands.md) |
 | The gateway tester's lead | Verdict |

@@ -11,6 +11,7 @@ sys.dont_write_bytecode = True
 TOOLS = Path(__file__).resolve().parent
 sys.path += [str(TOOLS / "audit"), str(TOOLS / "shortage")]
 import drill_rules
+import sites
 import takeovers
 from cluster import Cluster, Stuck
 
@@ -55,6 +56,23 @@ class Freezes(unittest.TestCase):
         excused = [(name, site) for name, site in cases if not list(takeovers.freezes(name, self.trial(site, 0, 33)))]
         self.assertEqual(excused, [("cut-from-control", "west")])
         self.assertTrue(list(takeovers.freezes("cut-from-control", self.trial("west", 0, 34))))
+
+
+class Shares(unittest.TestCase):
+    @staticmethod
+    def record(*parts):
+        """The other sites claim the whole cap, and send these parts of it in the two outages."""
+        bytes_per_s = sites.CAPS_MBPS["shortage"] * 125_000
+        return {
+            "usable": [{"at": 30, "part": 1}],
+            "phase": [{"name": name, "began": 100 * n, "at": 100 * n + 30} for n, name in enumerate(sites.OUTAGES)],
+            "egress": [{"began": 100 * n + s, "at": 100 * n + s, "sent": part * bytes_per_s * s} for n, part in enumerate(parts) for s in range(31)],
+        }
+
+    def test_have_moved_only_if_the_packets_say_so(self):
+        self.assertFalse(list(sites.shares_move(self.record(0.9, 0.9))))
+        self.assertTrue(list(sites.shares_move(self.record(0.65, 0.9))))
+        self.assertTrue(list(sites.shares_move(self.record(0.9, 0.65))))
 
 
 class Totals(unittest.TestCase):

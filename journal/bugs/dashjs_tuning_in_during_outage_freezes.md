@@ -1,6 +1,6 @@
 # dash.js that tunes in during an outage stays frozen after it (K105)
 
-**Open,** in a home where nobody was watching.
+**Fixed,** unless the publisher or a scheduler has just restarted.
 
 **Found by** a model tester of the fixes. It is older than [the fix for those who were watching](long_outage_freezes_dashjs.md).
 
@@ -12,6 +12,13 @@ One that tunes in while a channel's end is held back may stand at that end, with
 **Changed.** In a standstill the suggested delay grows by as much as the period, so a newcomer plays the last segments and waits where the others do (`ShownMpdTest.aPlayerThatTunesInDuringAnOutage...`).
 
 **Tried, and undone.** A gateway that had not seen the MPD change went by the date on which the index was written. The case then held. But a model tester showed that with the box's calendar 15 s ahead, dash.js ended and Shaka Player froze on a healthy channel.
-I had taken one wrong first MPD for harmless. `ChannelPlayerTest.aBoxWhoseCalendarIsAheadSeesNoOutage` guards against that. The age of the edge, which schedulers know without a calendar, was not tried.
+I had taken one wrong first MPD for harmless. `ChannelPlayerTest.aBoxWhoseCalendarIsAheadSeesNoOutage` guards against that. The age of the edge, which schedulers know without a calendar, does not have that fault.
 
-**Test.** `tools/known-issues/cases/dashjs_tuning_in_during_outage_freezes.py`, which is expected to fail.
+**Fix.** A gateway whose players have not been watching dates the standstill by that age. The case then held, and so did a tester's with calendars two hours off.
+That tester showed the age lost where a delta led to the whole index; `IndexNews` now keeps the older of the two.
+
+**Left.** A restarted scheduler dates the edge anew, and a restarted publisher writes a new index. For half a window the channel then seems to run.
+
+**Cost.** One more hop to the network thread for each index.
+
+**Test.** `tools/known-issues/cases/dashjs_tuning_in_during_outage_freezes.py`, now restarts the publisher, and is expected to fail; it has not been run in that form. The fix has `ChannelPlayerTest.aHomesFirstPlayerGetsTheDeepWindow...` and `OpenTitleTest`.

@@ -21,3 +21,6 @@ hls.js, Shaka Player and ffmpeg each played through 2 and 20 such gaps. ffmpeg d
 **A failed try.** The first form gave such gaps to every channel, and also when a URL failed over to a twin encoder with a full window, as a model tester read. Now the title must have a fallback, and the newest number must have gone back: `aTwinEncoderWithAFullWindowGetsNoGaps`.
 
 **Left.** No gaps are added for a restart from 0 or 1 within a channel's first window, for another encoder with nearly the same numbers, or where it would take over 31. Players that do not know gaps would pay for them, even if the fallback were never used.
+
+**A second attempt** began by making gaps harmless, so that every such restart could get them. That [worked for VLC](vlc_quits_at_gap.md). But Video.js 8 has no code for `EXT-X-GAP` and takes an empty segment for an error, by its source; it was not run.
+It would pay at each takeover for what hls.js meets only when it is also cut off, so the gaps were not widened. What remains is for the gateway to read and renumber the fallback's playlist, which was not built. `LiveAdsTest.norDoesATwinEncoderThatTakesOver` is expected to fail.

@@ -20,4 +20,8 @@
 | `homes-outage` | 468 | 390 |
 | `town-blackout` | 8,666 | 8,666 |
 
-Of worlds 700001 to 700040 at 300 boxes, 32 ran and kept the promises. Refusals changed in one: **700017 refuses 60, for 0**, which was not traced. `perfect-storm` was not run.
+Of worlds 700001 to 700040 at 300 boxes, 32 ran and kept the promises. Refusals changed in one: 700017 refuses 60, for 0. `perfect-storm` was not run.
+
+**World 700017 was chance.** Its 60 are three requests for films, on a rung of 12 Mbps, after half a region's boxes had frozen. On seeds 1 to 5 it refuses 100, 60, 80, 60 and 161 with this fix, and 60, 20, 120, 120 and 20 without.
+
+**A regression.** [Large crowds counted on the origin too](crowd_counts_on_origin.md).

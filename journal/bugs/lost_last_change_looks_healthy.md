@@ -13,6 +13,6 @@ An origin that is behind either is unhealthy, and `apply` does not retire a sile
 
 **Cost.** One more version of the directory for each event. Changing URLs with one copy needs control. Its log has two new entries, which 0.5.0 cannot read.
 
-**Left.** An end that is lost before control has heard of it, which takes about 15 s, and the last segments of an event that never ended. A later `source-headers` at an origin with the old URLs hides that they are old.
+**Left.** An end that is lost before control has heard of it, which takes about 15 s, and the last segments of an event that never ended. A later `source-headers` [hid that URLs were old](new_headers_hide_old_urls.md).
 
 **Tests.** `RecordingsTest.theFirstPartOfAnEventIsNotHealthyOnceItsEndIsLost` and `OriginUploadsTest.newUrlsWithOneCopyAreMissedWhileTheirOriginIsSilent`, both seen to fail first.

@@ -13,3 +13,6 @@
 **Further seeds.** Without the pause, seed 5 fails at 1489b13f, before the fix. With the fix, seeds 7 to 1006 were run once, and 159, 272 and 945 lost the same kind of segment: the usual pace looks only once or twice in a segment's time.
 So such a source is now asked ten times a segment, for as long as it runs, which is a further cost. That makes the loss rarer, and cannot rule it out. Each of the test's own seeds now runs both without the pause and with it.
 After that change 201 of those seeds were run again, not those three among them, and passed.
+
+**Run again.** Seeds 159, 272 and 945 pass in both forms, with no further change. Over HTTP a crowded machine ran four cases a minute, so the sweep used a copy of `WebClient` that calls the test's script directly.
+Seeds 7 to 698 passed so, in both forms; 699 to 1006 were not run. A segment that no look meets cannot be known, and `aRunsLastSegmentIsPlayedThoughEveryLookMeetsAMirrorThatLags` is expected to fail.

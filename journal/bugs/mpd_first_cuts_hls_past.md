@@ -11,3 +11,5 @@
 **Tests.** `LongPastTest.anMpdThatIsNamedFirstCutsNothingOff` and `norDoesARungWithAShorterWindow`.
 
 **Cost.** The library's sequence numbers of a live track may start above 16.
+
+**The case** counts gaps, which an unread past no longer has. An adapted copy keeps that check, and also demands the right bytes of all the first 300 segments, each within 20 s of the one before. In one run each, it broke on 0.5.0 and held at ccaf7ef0.

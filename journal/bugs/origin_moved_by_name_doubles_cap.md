@@ -28,3 +28,7 @@ Control's log has two new entries, which 0.5.0 cannot read.
 **Left.** A clone of a whole disk that also has the same address passes for the original. An origin of 0.5.0 claims nothing, so is not protected until it has been upgraded.
 
 **Test.** `SeatTest`.
+
+**The case, adapted again** by a model that wrote none of this. A firewall keeps the early home from the new host and from the directory, so it stays with the old host, which must send over half the cap while both are measured.
+The limit is the original's. Then the old host is killed, `apply --stopped` is run, and the new one must send between half the cap and all of it.
+In one run each, 0.5.0 sent 9.1 and 9.1 Mbps, and ccaf7ef0 sent 9.2 and 0, then 0 and 9.1. This copy was not run just before the fix.

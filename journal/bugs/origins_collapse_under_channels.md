@@ -17,3 +17,7 @@ While it lasts, origins fail every channel and not only the excess. From reading
 
 **Memory.** With heaps of 512 MB, two origins took 48 segments of 16 MiB, and served them to 32 requests at once, while one refilled and then while the other lacked its files. They peaked at 760 MB resident, with no `OutOfMemoryError`.
 Of 800 uploads at once from one client, nearly all failed with "no answer", with or without a paused peer, and memory did not grow. So 512 calls waiting inside an origin were not shown.
+
+**Later.** `DiskCallsTest` holds 512 calls: the next is told to try again, and nothing queues.
+Live uploads wait in one line, so each channel gets a share that is too small; `IntakeTest.aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess` is expected to fail.
+Serving the oldest channels first would pass that test, and was not built, since by reading it would not cure the run above: 200 publishers also send 800 probes and 400 questions about stock a second, outside that line.

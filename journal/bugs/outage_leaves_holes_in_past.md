@@ -11,3 +11,5 @@
 **Test.** `LiveCdnTest.anOutageWhileThePastIsFilledInLeavesNoHoles`.
 
 **Cost.** One or two small requests for each failed try.
+
+**The case** counts gaps, which an unread past no longer has. An adapted copy keeps that check, and also demands the right bytes of all the first 400 segments, each within 25 s of the one before. In one run each, it broke on 0.5.0 and held at ccaf7ef0.

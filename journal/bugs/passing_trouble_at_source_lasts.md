@@ -13,5 +13,4 @@
 
 **Cost.** With a wrong token, `--live` exits after 20 s and not 2, and a standby says so and goes on waiting.
 
-**Still open.** The JDK's client connects only to a name's first address (`HttpRequestImpl.getAddress`), and takes no name with an underscore; the refusal of one now says so.
-Asking by address needs a `Host` header, which that client forbids unless a property is set for the whole process, so the fix is another client. It was not built. `SecondAddressTest` is expected to fail.
+**Later.** A name's other addresses [are tried too](source_has_only_first_address.md). A name with an underscore is still refused, with that cause.

@@ -21,6 +21,6 @@ A model tester read that a full cap then looked part idle. The dashboard and the
 
 **Cost.** Content gets that much less under a full cap. A `Poll` is 4 bytes longer, and each datagram costs an addition, not timed. The simulator does not charge it.
 
-**Left.** A sudden rise is charged up to 0.5 s late, and what passes half of the cap not at all. Receipts and enrolment are still not counted: they took 25 bits a second for each home, and 2 KB once. Twenty enrolments a second beside a full cap of 2 Mbps made it 2.15 (`enrolment_passes_cap`).
+**Left.** A sudden rise is charged up to 0.5 s late, and what passes half of the cap not at all. Receipts and enrolment were [counted later](enrolment_passes_cap.md): they took 25 bits a second for each home, and 2 KB once. Twenty enrolments a second beside a full cap of 2 Mbps made it 2.15 (`enrolment_passes_cap`).
 
 **Test.** `PlacementUnderCapTest`, written with the fix. It does not cover the one line that lowers a real origin's limiter, which the runs above show.

@@ -1,11 +1,14 @@
-# The figures of played bytes can be too low or too high (K50)
+# A segment counted as played whole, though its player took a part (K50)
 
-**Found by** models that read the code. **Open.** The figures pay nobody.
+**Found by** models that read the code. The figures pay nobody. [A lost report](lost_report_is_never_counted.md) erred the other way.
 
-**Too low.** A report that times out is [taken as heard](played_counted_twice.md), so it is lost if its scheduler never reads it. A home cannot tell that from a pause.
-Repeating it safely takes numbered reports, and schedulers that agree on which they have counted. That was not built. It would replace both tests of `PlayedTest`, which ask opposite things of one report.
+**How it showed.** A player that asked for 1,000 bytes of a segment added all 100,000.
 
-**Too high.** `HomeHost` counts a segment whole when it hands it over. A player that asked for 1,000 bytes of one added all 100,000. A fix would have the gateway count what it writes,
-and leave `HomeHost` only the library's fetches. That was not tried.
+**Cause.** `HomeHost` counted a segment when it handed it over, and so also indexes, and what was fetched for `HEAD`.
 
-**Tests,** expected to fail: `PlayedTest.aReportThatItsSchedulerNeverReadIsCountedByAnother` and `PilotTest.bytesThatNoPlayerGotDoNotCountAsPlayed`.
+**Fix.** The gateway counts what it writes, and the library what it gives its application. `SentBytes` remembers where each download came from.
+The answer's source header would not do: every range after the first says `cache`, so a film that is read in ranges would have seemed to cost central almost nothing.
+
+**Cost.** The figures are a little lower than those of 0.5.0 for the same viewing.
+
+**Test.** `PilotTest.bytesThatNoPlayerGotDoNotCountAsPlayed`, which was expected to fail.

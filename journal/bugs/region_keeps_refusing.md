@@ -18,3 +18,11 @@ an eighth of 860,000 runs, well short of the 262,144 crowds beyond which a chann
 **Where to look.** Downgrades grow with size. At 1/8 the outage made shards order 27,000 copies and relays in ten seconds, for a live crowd of 13,889. The origin then turned away up to 87,000 bids a second,
 and still 32,000 at the end, against under 2,000 before. Nobody was refused for that, but it does not recover either. By reading, `Channels` counts only relays that are not in doubt, so a roll call makes
 it replace those that are about to answer too; `Runs` waits. The old build was not run at these sizes, so they may simply be too small.
+
+## A sixth, at ccaf7ef0
+
+It had 129,630 boxes on three shards, and took 45 minutes on four threads of an overloaded machine, in about 32 GB. It kept the five promises. Of 5,115,859 requests it refused 8.7 in 100,000, and downgraded 910.
+**One request was refused after half the boxes left, and none after they returned.** The other 446 came as the live crowd began, and were [another bug](crowd_counts_on_origin.md).
+
+The origin again turned away about 5,000 bids a second to the end, against 30 before the outage. At 1/128, which refused nothing, bids were counted by kind. Nearly all were viewers reading a film's top rung ahead,
+at the origin's lowest level, which displaces nobody. They fell from 255 a second to 86 within 80 s. So they are no sign of the refusals. The shards did enlist 10,586 relays in the outage's first ten seconds, and retired two thirds as many once the boxes were back.

@@ -12,3 +12,5 @@ A standby keeps the edition, where its predecessor may have stored segments or f
 **Tests.** `LongPastTest`: `aSuccessorReadsWhatWasStillOwed`, `aStandbyLeavesAloneTheKeysThatWereUsedAndNeverListed`, and as a guard `whatAnotherEncoderCannotGiveBecomesGaps`.
 
 **Cost.** One more call at such a takeover. What a publisher of 0.5.0 listed as gaps stays so.
+
+**The case** counts gaps, which an unread past no longer has. An adapted copy keeps that check, and also demands the right bytes of all the first 200 segments, each within 45 s of the one before. In one run each, it broke on 0.5.0 and held at ccaf7ef0.

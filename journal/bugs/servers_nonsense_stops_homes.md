@@ -1,11 +1,17 @@
-# A server's malformed message stops a home
+# A server's malformed message stopped a home (K74)
 
-**Open.** K74, shown by a model with a seeded property that spoilt servers' messages and sealed them again. No server is known to send one.
+**Found by** a model with a seeded property that spoilt servers' messages and sealed them again. No server is known to send one.
 
 **How it showed.** A home's and an origin's decoders threw, which stops a real process with status 70.
 
-**Cause.** Only shards and the ledger expect a malformed message under a good seal.
+**Cause.** Only shards and the ledger expected a malformed message under a good seal.
 
-**Tried.** Catching the decoders' exceptions in `Home` and `Origin`, as `Shard` does. The property then did not end within 170 s, which was not traced. Handlers act while they decode, so a catch leaves half a message applied, and a restart is safer than that. It was taken back. A fix has to check a whole message first.
+**Tried first.** Catching the decoders' exceptions in `Home` and `Origin`. Handlers act while they decode, so that leaves half a message applied. The property then never ended, and the catch was taken back.
 
-**Test.** `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`, expected to fail.
+**Fix.** `Inbound.frame`, which every core goes through, has `Shapes` check a server's message to its end: block, groups and enums. One that fails is counted as refused, and no handler sees it.
+
+**A wrong guess.** The hang was not the catch's fault, and came back with this fix. A well-formed order named a live edge of 2³¹ − 1, and a relay's `next <= edge` was true for ever. `Edge` no longer believes a number so near the end.
+
+**Cost.** A few comparisons for each datagram. A lie that is well formed is still believed.
+
+**Tests.** `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`, which was expected to fail, and `everyCoreSurvivesAFaultyServersNonsense`, which hung without the second fix. The ledger's answers are checked too, but that property has no ledger.

@@ -17,4 +17,4 @@ A value of 4 characters or more counts in names, ids, cues and links. If neither
 
 **Cost.** Up to two requests for each doubtful value that is repeated. A package whose chapters or subtitles have a credential is refused; live, such a segment is a gap.
 
-**Still open.** A source that answers 404 without an unnamed token looks like one that needs an id. A secret folder that looks like a word, a value under 4 characters, and metadata inside sound or video are not searched.
+**Still open.** A source that answers 404 without an unnamed token looks like one that needs an id, [unless nobody could guess it](token_behind_404_reaches_homes.md). A secret folder that looks like a word, a value under 4 characters, and metadata inside sound or video are not searched.

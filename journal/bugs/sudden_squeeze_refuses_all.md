@@ -39,3 +39,24 @@ Homes returned together; [that is mended](../top-rung.md#jams).
 **What no try mended.** Behind a queue of 2 s, a round trip takes a request's whole time. The queue fills in the first 2 s, in which most homes have sent nothing and cannot know, and all that start in the first 4 s are lost.
 
 **Test.** `OverloadTest.theFirstSecondsOfASqueezeRefuseNoMoreThanTheExcess`, which is expected to fail.
+
+## More tries behind 2 s
+
+Refused in the first 12 s at twice capacity, in percent, for a mark of 50. In every one, nearly all requests of the first five seconds are lost.
+
+| Try | Seed 1 | 2 | 3 |
+|---|--:|--:|--:|
+| None | 52 | 48 | 54 |
+| With nothing heard, only the present run's boxes are doubted | 51 | | |
+| A lowest rung that fails on a blocked way is a jam | 51 | | |
+| So is a silence after one slow trip | 55 | | |
+| A blocked way has 3 s of patience at once | 50 | | |
+| That, and the lowest rung's rule | | 48 | 51 |
+| All four | 49.8 | | |
+| Doubted boxes are greeted only once something is heard, or after 1 s | 71 | | |
+| The same with 6 s, the patience and the lowest rung's rule | 67 | 66 | 67 |
+
+None was kept, since the gains are within what seeds differ by. Holding greetings back cuts the load from 2.5 to 1.6 times capacity, and is far worse: their answers are how a home measures the queue.
+The test passed on seed 2 by chance, so it now also asks for three times capacity.
+
+**Other seeds (K148).** The other 19 cases of `OverloadTest` pass on seeds 2 and 3. On seed 4 one refuses 20% for 17%, at 1.2 times capacity behind 2 s. It was not traced, and is counted as this bug.

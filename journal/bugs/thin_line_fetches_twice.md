@@ -14,6 +14,6 @@ Without any turn for slowness the case held, as it did before the fix.
 
 **Fix.** The whole fix is undone, since thin lines are far more usual than shares that fit one home. Turning only on a refusal passed none of its cases.
 
-**Cost.** Six of the seven cases of small shares fail again, and are expected to.
+**Cost.** Six of the seven cases of small shares failed again, until [shards told homes the shares](home_keeps_to_one_origin.md).
 
 **Test.** `SmallSharesTest.aSegmentThatJustFitsTheLineIsNotAskedForTwice`.

@@ -44,7 +44,7 @@ At e04b115a it refused more in all (335 for 291), but only one late. That is [th
 ## Still open: caches that cannot hold one run
 
 Those two clusters have one title, and every cache is smaller than its 16 segments on all rungs: 74 MB against 84 in 910533. A shelf holds an upper rung only with all below it, and shelves leave no room
-for a run copy of the top and the lowest alone. So no box ever has the top rung, and the cap is too small to stand in. Run copies would have to displace shelves, which was not tried.
+for a run copy of the top and the lowest alone. So no box ever has the top rung, and the cap is too small to stand in. Run copies would have to displace shelves, which is [tried below](#a-try-for-caches-that-cannot-hold-one-run).
 The trace did show [an order that was repeated for ever](unfit_fill_is_ordered_for_ever.md).
 
 **Test.** `tools/known-issues/cases/top_rung_returns_late.py`, which is expected to fail. Of its first two seeds, 910719 now passes.
@@ -55,3 +55,17 @@ The trace did show [an order that was repeated for ever](unfit_fill_is_ordered_f
 - A box that has restarted ignores tickets under its old grants. A home may first try two such boxes 30 s after the fault, and is then wary for 30 s more.
 
 Neither made a seed late in these sweeps.
+
+## A try for caches that cannot hold one run
+
+Downgraded from 40 s after the last fault. The marks are 5 and 6.
+
+| Change, each on top of the last | 910533, of 64 | 921860, of 95 |
+|---|--:|--:|
+| None | 45 | 61 |
+| A box that cannot shelve all rungs takes only the lowest, and a copy does not count what is shelved | 24 | 61 |
+| Such a box keeps no half of its cache for lowest rungs, as a cold fleet's do | 22 | 29 |
+| A crowd's copy does not leave the run's earlier segments until the origin is idle | 22 | 32 |
+
+Copies of the top rung are then ordered, but few and slowly: with the first change, 910533 copied 49 segments in the whole run. Ranking them with promises at the origin gave 25.
+None was kept, since they do not reach the mark, and take the middle rungs from players that cannot read ahead. A shelf would have to hold the lowest and the top alone, but a grant can only say how many rungs from the lowest a box has.

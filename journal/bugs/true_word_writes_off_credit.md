@@ -12,6 +12,6 @@ Comparing the rows with the open credit was not taken: a box that earned enough 
 **Files of 0.5.0** (K8) name no history, so for them the rows are compared after all. If the named periods paid any box less than the backup holds open, `reconcile` asks for `--accept-loss`.
 
 **Left.** With no file, or one of 0.5.0 that pays every box enough, the two histories leave the same evidence. The open credit was paid in one and not in the other, so any rule is wrong in one of them.
-Paying it would pay twice in the usual one.
+Paying it would pay twice in the usual one. So `reconcile` [now refuses](unproven_period_writes_off_credit.md), and compares no rows.
 
 **Test.** `LedgerRestoreTest.aPeriodWhoseFileShowsAnotherHistoryWritesNothingOffUnasked`.

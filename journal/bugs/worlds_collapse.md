@@ -65,3 +65,5 @@ more, by at most 59. `village`, `town-blackout`, `homes-outage` and `opening-nig
 Both were written after the fixes. The second was then seen to fail without them, and the first has its limit between the world's two figures.
 The first was later seen to fail its limit of 15,000 with the surge's four changes taken out (22,935), and with each alone taken out (20,766, 18,961, 19,545 and 16,564, in their order).
 `SearchTest.twoOrdinaryWorldsMeetTheMarks` is still expected to fail. Its world 9 loses 60% of its boxes, and with them every holder of some runs, under a cap of 16 viewers' worth.
+
+**A try for world 9 that failed.** Shards order no copies while they wait for lost boxes. It refuses 2,041 so, and 2,163 if they copy runs at once, or both runs and shelves.

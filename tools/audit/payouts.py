@@ -188,7 +188,7 @@ class Story:
             pass
         self.settle("unreconciled")
         if not cluster.attempt("close unreconciled", "ledger", "close", "fourth"):
-            cluster.command("ledger", "reconcile", "--accept-replays", *(word for name in self.closed[1:] for word in ("--paid", name)))
+            cluster.command("ledger", "reconcile", "--accept-replays", "--accept-loss", *(word for name in self.closed[1:] for word in ("--paid", name)))
         self.closed = []
         self.close("fourth")
 

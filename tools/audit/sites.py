@@ -26,6 +26,8 @@ SITES, ORIGINS = 3, 6
 ORIGIN_PORT = 7200
 CAPS_MBPS = {"peak": 400, "shortage": 12}  # A home keeps to one origin, so at the peak one share must carry all these few.
 SHORTAGE_OUTAGE_S = 30  # Shares move after about 17 s.
+OUTAGES = "shortage: killed", "shortage: cut off"
+OTHER_SITES = (SITES - 1) / SITES
 LIVE_BYTES = 150_000
 MOST_REFUSED = 15 / 100_000
 
@@ -106,7 +108,9 @@ class Story:
         self.start([node for site in self.sites for node in site.nodes])
         cluster.repeat(SEGMENT_S, self.channel.encode)
         self.channel.publish()
-        self.start(self.boxes + self.homes)
+        # Preheating needs boxes at two shards, and the second and third ids lead to different ones.
+        for nodes in self.homes[:1], self.boxes, self.homes[1:]:
+            self.start(nodes)
         cluster.command("publish", write_package(cluster.out / "film", 1), "--title", "film", "--preheat")
         for home in self.homes:
             with home.inside():
@@ -230,7 +234,9 @@ def used_at_end(r, name):
 
 
 def shares_move(r):
+    """By the other sites' word, and by the packets: they send more than their own shares had been."""
     yield from (f"at {seen['at']:.0f} s the other sites could use {seen['part']:.0%} of the cap" for seen in r["usable"] if seen["part"] < 0.9)
+    yield from (f"{name}: the other sites sent {part:.0%} of the cap at the end" for name in OUTAGES if (part := used_at_end(r, name)) <= OTHER_SITES)
 
 
 def credit_is_earned(r):
@@ -245,12 +251,12 @@ def credit_is_earned(r):
 
 def summary(r):
     answers = {name: dict(Counter(f"{q['status']} {source(q) or ''}".strip() for q in during(r, name))) for name in CAPS_MBPS}
-    return answers | {name: round(used_at_end(r, name), 2) for name in ("shortage: killed", "shortage: cut off")}
+    return answers | {name: round(used_at_end(r, name), 2) for name in OUTAGES}
 
 
-def double_egress(r):
+def scale_egress(r, factor):
     for reading in r["egress"]:
-        reading["sent"] *= 2
+        reading["sent"] *= factor
 
 
 def refuse_live(r):
@@ -269,8 +275,8 @@ RULES = {
     ends_in_time: [lambda r: r["request"][0].update(status=0)],
     viewing_goes_on: [refuse_live],
     channel_goes_on: [refuse_live],
-    under_cap: [double_egress],
-    shares_move: [lambda r: r["usable"][0].update(part=2 / 3)],
+    under_cap: [lambda r: scale_egress(r, 2)],
+    shares_move: [lambda r: r["usable"][0].update(part=OTHER_SITES), lambda r: scale_egress(r, OTHER_SITES)],
     credit_is_earned: [lambda r: r["export"][-1]["rows"].clear(), credit_twice],
 }
 

@@ -1,5 +1,5 @@
-"""dash.js tunes in to a live channel whose encoder has been down for 30 s, and is back 10 s later. It must play once the
-channel goes on, but stands still. Control: it tunes in before the outage. Takes 3 minutes."""
+"""dash.js tunes in to a live channel whose encoder has been down for 30 s, just after its publisher has restarted. It must play
+once the channel goes on, but stands still. Control: that does not restart. Takes 3 minutes."""
 
 import http.server
 import itertools
@@ -61,7 +61,8 @@ source = W / "source"
 source.mkdir()
 encoder = encode()
 wait("the first MPD", (source / "i.mpd").exists)
-spawn([HC, "publish", source / "i.mpd", "--title", "tv", "--live", "--cluster", C], "publisher")
+publish = [HC, "publish", source / "i.mpd", "--title", "tv", "--live", "--cluster", C]
+publisher = spawn(publish, "publisher")
 wait("the channel", periods)
 time.sleep(6)
 browser = (
@@ -69,15 +70,15 @@ browser = (
     f" --mute-audio --autoplay-policy=no-user-gesture-required --user-data-dir={W / 'profile'}"
 )
 watch = [*browser.split(), f"http://127.0.0.1:9300/#http://127.0.0.1:{home.port + 4}/tv/i.mpd"]
-if "control" in sys.argv:
-    spawn(watch, "chromium")
-    wait("the browser", lambda: frames > 8 * FPS)
 
 for process in encoder:
     process.kill()
 time.sleep(30)
 if "control" not in sys.argv:
-    spawn(watch, "chromium")
+    publisher.kill()
+    spawn(publish, "publisher")
+time.sleep(3)
+spawn(watch, "chromium")
 time.sleep(10)
 encode()
 wait("a second period", lambda: periods() > 1, 60)

@@ -253,6 +253,10 @@
       <field name="origin" id="29" type="int64" description="The address of the pass's origin. Without a pass, -1 if no origin lends, and otherwise 0."/>
       <field name="shards" id="30" type="int32" description="Java's hash of the list of the region's shards."/>
     </group>
+    <group name="shares" id="31" description="The origins among which a viewer should spread its bids, since each has a small share of the cap. The message ends before this group if there are none, or there is no room.">
+      <field name="origin" id="32" type="int64" description="Its address."/>
+      <field name="bytesPerS" id="33" type="int32"/>
+    </group>
   </sbe:message>
   <sbe:message name="Report" id="50" description="A review that cannot wait for the next ask.">
     <field name="review" id="1" type="Review"/>

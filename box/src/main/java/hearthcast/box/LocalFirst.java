@@ -104,6 +104,11 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     }
 
     @Override
+    public CompletableFuture<Duration> newestFor(long segment) {
+        return network.newestFor(segment);
+    }
+
+    @Override
     public @Nullable Title findTitle(String name) {
         return network.findTitle(name);
     }

@@ -307,7 +307,7 @@ class RolesTest {
     }
 
     @Test
-    void aBoxWithoutSlotsPlaysAndReportsWhereItsBytesCameFrom() throws Exception {
+    void aBoxWithoutSlotsFetchesAndCountsNoBytesThatNoPlayerGot() throws Exception {
         BoxSettings settings = new BoxSettings(
                 cluster.dir().joinFile(),
                 folder.resolve("box"),
@@ -320,7 +320,7 @@ class RolesTest {
             awaitPlayable(box.fetcher(), SegmentKey.of(film, 0, 2));
             try (InputStream metrics = URI.create(box.info().metrics()).toURL().openStream()) {
                 assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
-                        .contains("hearthcast_viewer_bytes_total{source=\"central\"} 200000.0")
+                        .contains("hearthcast_viewer_bytes_total{source=\"central\"} 0.0")
                         .contains("hearthcast_viewer_segments_total{kbps=\"400\"} 1.0");
             }
         }

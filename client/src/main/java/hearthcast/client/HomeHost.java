@@ -3,7 +3,6 @@ package hearthcast.client;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.HomeDirectory;
-import hearthcast.client.directory.Played;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.core.Home;
@@ -261,6 +260,13 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Duration> newestFor(long segment) {
+        Pending<Duration> pending = track();
+        loop.execute(() -> pending.complete(Duration.ofNanos(1_000 * home().newestForUs(segment))));
+        return pending.result;
+    }
+
+    @Override
     public @Nullable Title findTitle(String name) {
         return directory.findTitle(name);
     }
@@ -460,10 +466,6 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             Fetched.From from = centralBytes == 0
                     ? Fetched.From.PEER
                     : centralBytes < content.content().length ? Fetched.From.MIXED : Fetched.From.CENTRAL;
-            if (!pending.result.isDone()) {
-                directory.played().add(Played.Count.PEER, content.content().length - centralBytes);
-                directory.played().add(Played.Count.CENTRAL, centralBytes);
-            }
             pending.complete(new Fetched(segment, content.content(), from, centralBytes));
         }
 

@@ -48,6 +48,11 @@ public interface SegmentFetcher {
     /** The newest sequence number of a live rendition that was fetched or that any answer has mentioned, or -1. */
     CompletableFuture<Integer> liveEdge(int rendition);
 
+    /** For how long at least a live segment has been its rendition's newest. Zero if that is not known. */
+    default CompletableFuture<Duration> newestFor(long segment) {
+        return CompletableFuture.completedFuture(Duration.ZERO);
+    }
+
     /** Tells that this live segment exists, as a verified index shows. Never blocks. */
     default void onPublished(long segment) {}
 

@@ -3,6 +3,7 @@ package hearthcast.client;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.Excerpt;
+import hearthcast.client.directory.Played;
 import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Catalog;
@@ -64,10 +65,10 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
         long askedNs = System.nanoTime();
-        return ids.fetch(
+        return counted(ids.fetch(
                 segment,
                 key -> backstop.guard(
-                        host.fetch(key, deadline, startup, mayDowngrade && hasProvenRungs(key)), askedNs, deadline));
+                        host.fetch(key, deadline, startup, mayDowngrade && hasProvenRungs(key)), askedNs, deadline)));
     }
 
     @Override
@@ -102,7 +103,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
         long askedNs = System.nanoTime();
-        return ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline));
+        return counted(ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline)));
     }
 
     @Override
@@ -157,6 +158,15 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         backstop.close();
         loop.closeWithin(CALLBACK_WAIT_US);
         folder.close();
+    }
+
+    /** What the application is given counts as played. */
+    private CompletableFuture<Fetched> counted(CompletableFuture<Fetched> request) {
+        var _ = request.thenAccept(got -> {
+            host.directory().played().add(Played.Count.PEER, got.content().length - got.centralBytes());
+            host.directory().played().add(Played.Count.CENTRAL, got.centralBytes());
+        });
+        return request;
     }
 
     private @Nullable Title given(@Nullable Title listed) {

@@ -205,6 +205,11 @@ public final class Home implements Node, Viewer, Source {
         return asker.liveEdge(rendition);
     }
 
+    /** See {@link Asker#newestForUs}. */
+    public long newestForUs(long segment) {
+        return asker.newestForUs(segment);
+    }
+
     /** This live segment exists, by its publisher's word. */
     public void onPublished(long segment) {
         asker.onPublished(SegmentKey.rendition(segment), SegmentKey.sequence(segment), 0);

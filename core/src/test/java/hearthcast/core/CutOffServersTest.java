@@ -7,6 +7,8 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Topology;
@@ -16,6 +18,7 @@ import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.Tuning;
 import hearthcast.protocol.message.AnswerDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,26 @@ class CutOffServersTest {
         assertThat(homes).allMatch(home -> home.liveEdge(SegmentKey.rendition(LIVE)) == edge);
         stage.runMs(4_000);
         assertThat(endings).allMatch(ending -> ending.ends.equals(List.of(end)));
+    }
+
+    @Test
+    void serversThatStayUpThroughARestoreForgetTheEdgeOfAnIdsEarlierEdition() {
+        Origin origin = stage.origin(20_000_000);
+        stage.runMs(1_000);
+        origin.onPublished(LIVE + 700);
+        stage.runMs(100);
+
+        stage.catalog = Catalog.of(stage.catalog.titles().stream()
+                .map(title -> title.withNonce(new Nonce(1, 1)))
+                .toList());
+        stage.runMs(3_000);
+        origin.onPublished(LIVE + 7);
+        stage.runMs(100);
+
+        probe();
+        assertThat(homes)
+                .extracting(home -> home.liveEdge(SegmentKey.rendition(LIVE)))
+                .containsOnly(7);
     }
 
     @Test
@@ -185,6 +208,72 @@ class CutOffServersTest {
         assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID))
                 .isNotEmpty()
                 .allMatch(answer -> answer.read(new AnswerDecoder()).down() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 9})
+    void theSmallSideOfASplitNeitherDeniesASegmentNorTakesAnOldOneForTheNewest(int count) {
+        List<Origin> keepers = keepersAfterASplit(count, Math.min(2, count - 1));
+        for (int sequence = 1; sequence < 6; sequence++) {
+            keepers.getLast().onPublished(LIVE + sequence);
+            stage.runMs(4_000);
+        }
+
+        for (int round = 0; round < 10; round++) {
+            assertThat(askAboutTheEdge(LIVE)).containsOnly("UNAVAILABLE");
+        }
+    }
+
+    @Test
+    void nobodyCanTellTheEdgeWhileNoOriginIsHeard() {
+        keepersAfterASplit(1, 1).getLast().onPublished(LIVE + 1);
+        stage.runMs(20_000);
+
+        assertThat(askAboutTheEdge(LIVE + 1)).doesNotContain("NOT_PUBLISHED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "3, 1", "9, 1"})
+    void mostOfItsKeepersCanTellThatAChannelStandsStill(int count, int cutOff) {
+        keepersAfterASplit(count, cutOff);
+        stage.runMs(20_000);
+
+        assertThat(askAboutTheEdge(LIVE + 1)).containsOnly("NOT_PUBLISHED");
+    }
+
+    /** All have a channel's first segment, which the homes have played. Then the last few are cut off from everyone. */
+    private List<Origin> keepersAfterASplit(int count, int cutOff) {
+        List<Long> addresses =
+                IntStream.range(0, count).mapToObj(nth -> ORIGIN + 10L * nth).toList();
+        List<Origin> origins = new ArrayList<>(List.of(stage.origin(100_000_000, addresses)));
+        for (long address : addresses.subList(1, count)) {
+            origins.add(stage.start(
+                    address,
+                    env -> new Origin(env, () -> Stage.KEYS, stage, new EgressLimiter(100_000_000, env.nowUs()))));
+        }
+        stage.transport.mirrors.addAll(addresses);
+        stage.transport.originLacks = segment -> segment != LIVE;
+        stage.runMs(2_000);
+        List<Origin> keepers = origins.subList(0, Math.min(3, count));
+        keepers.forEach(keeper -> keeper.onPublished(LIVE));
+        homes.forEach(home -> Ending.request(home, LIVE));
+        stage.runMs(4_000);
+        List<Long> lost = addresses.subList(keepers.size() - cutOff, keepers.size());
+        stage.lost = datagram -> lost.contains(datagram.from());
+        stage.transport.silentOrigins.addAll(lost);
+        return keepers;
+    }
+
+    /** How every home's requests end: for the newest segment from this one, and for the channel's second. */
+    private List<String> askAboutTheEdge(long from) {
+        Ending ending = new Ending();
+        for (Home home : homes) {
+            home.requestNewest(from, 4_000_000, ending);
+            home.request(LIVE + 1, 4_000_000, false, false, ending);
+        }
+        stage.runMs(4_000);
+        assertThat(ending.ends).hasSize(2 * homes.size());
+        return ending.ends;
     }
 
     private List<Ending> probe() {

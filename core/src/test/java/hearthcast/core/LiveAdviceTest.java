@@ -11,6 +11,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A lone viewer of a channel, and its advice. Unless a test lends some, no box relays it. */
@@ -58,11 +59,41 @@ class LiveAdviceTest {
         assertThat(advice.getLast()).isEqualTo(TOP);
     }
 
-    private static int trackAfterAMinute(long capBytesPerS) {
+    @Test
+    void aCrowdIsNotPromisedWhatOnlyTheOriginHas() {
         Stage stage = new Stage(SHARD_A);
+        stage.catalog = twoRungs();
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(50_000_000);
+        stage.lend(200, 2);
+        List<Home> crowd = IntStream.range(300, 360).mapToObj(stage::viewer).toList();
+        crowd.forEach(viewer -> viewer.readAhead(32_000_000));
+        // No relay gets the top rung, as when they are too new to have caught up.
+        stage.transport.originLacks = segment -> SegmentKey.track(segment) == TOP;
+        List<Integer> advice = new ArrayList<>();
+        for (int sequence = 100; sequence < 104; sequence++) {
+            long segment = SegmentKey.of(0, LOWEST, sequence);
+            origin.onPublished(SegmentKey.onTrack(segment, TOP));
+            origin.onPublished(segment);
+            stage.runMs(1_000);
+            crowd.forEach(viewer -> viewer.request(segment, 4_000_000, false, false, new Ending()));
+            stage.runMs(3_000);
+            advice.add(crowd.getLast().outlook(SegmentKey.of(0, TOP, sequence + 1)));
+        }
+
+        assertThat(advice).containsOnly(LOWEST);
+    }
+
+    private static Catalog twoRungs() {
         List<Track> tracks =
                 List.of(new Track(4_000, 2_000_000, 4_000, 0, LOWEST), new Track(1_000, 500_000, 4_000, 0, Track.NONE));
-        stage.catalog = Catalog.of(List.of(new Title(0, "match", tracks, true, 0, 0)));
+        return Catalog.of(List.of(new Title(0, "match", tracks, true, 0, 0)));
+    }
+
+    private static int trackAfterAMinute(long capBytesPerS) {
+        Stage stage = new Stage(SHARD_A);
+        stage.catalog = twoRungs();
         stage.transport.script = Scripted::flow;
         stage.shard(SHARD_A);
         Origin origin = stage.origin(capBytesPerS);

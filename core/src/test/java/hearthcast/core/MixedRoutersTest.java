@@ -39,18 +39,22 @@ class MixedRoutersTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void everyGrantNamesABoxThatWasOrderedToRelayAndThatItsHolderCanReach(int seed) {
+        Map<Datagram, Long> sentUs = new HashMap<>();
+        stage.lost = datagram -> {
+            sentUs.put(datagram, stage.nowUs);
+            return false;
+        };
         watch(new SplittableRandom(seed));
 
-        Set<Long> ordered = stage.sent(OrderDecoder.TEMPLATE_ID).stream()
-                .map(this::receiver)
-                .collect(Collectors.toSet());
+        Map<Long, Long> orderedUs = stage.sent(OrderDecoder.TEMPLATE_ID).stream()
+                .collect(Collectors.toMap(this::receiver, sentUs::get, Math::min));
         int grants = 0;
         for (Datagram answer : stage.sent(AnswerDecoder.TEMPLATE_ID)) {
             for (AnswerDecoder.GrantsDecoder grant :
                     answer.read(new AnswerDecoder()).grants()) {
                 long box = Stage.address((int) HomeId.serial(grant.box()));
                 assertThat(CANNOT_CONNECT).doesNotContain(EnumSet.of(routers.get(box), routers.get(receiver(answer))));
-                assertThat(ordered).contains(box);
+                assertThat(orderedUs.get(box)).isLessThanOrEqualTo(sentUs.get(answer) + 1_000_000);
                 grants++;
             }
         }

@@ -59,7 +59,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An enrolled home can seal anything, for a server or under a grant's key. Whatever it seals, the cores run on and serve the
@@ -256,9 +255,6 @@ class NonsenseTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a home trusts the form of what a server has sealed",
-            withExceptions = IndexOutOfBoundsException.class)
     void aHomeRunsOnAfterAFaultyServersMalformedAnswer() {
         begin(11);
         assertThat(playedBy(50)).isEqualTo(SEGMENT);
@@ -266,14 +262,71 @@ class NonsenseTest {
                 .filter(sent -> sent.type() == AnswerDecoder.TEMPLATE_ID && sent.to() == Stage.address(50))
                 .findFirst()
                 .orElseThrow();
-        UnsafeBuffer cut = new UnsafeBuffer(Arrays.copyOf(answer.bytes(), Outbound.OVERHEAD_BYTES));
+
+        stage.deliver(cut(answer, Outbound.OVERHEAD_BYTES));
+        stage.runMs(1_000);
+        assertThat(playedBy(51)).isEqualTo(SEGMENT);
+    }
+
+    @Test
+    void norDoesAListOfSharesThatIsCutShortStopIt() {
+        Stage small = new Stage(SHARD_A);
+        small.transport.script = Scripted::flow;
+        small.shard(SHARD_A);
+        small.origins(3, 2_000_000);
+        small.runMs(2_000);
+        small.lost = datagram -> datagram.type() == AnswerDecoder.TEMPLATE_ID;
+        Ending ending = Ending.request(small.viewer(50));
+        small.runMs(100);
+        Datagram answer = small.sent(AnswerDecoder.TEMPLATE_ID).getFirst();
+        small.lost = _ -> false;
+
+        small.deliver(cut(answer, answer.bytes().length - 1));
+        small.runMs(4_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+    }
+
+    /** Sealed afresh for home 50. */
+    private static Datagram cut(Datagram answer, int length) {
+        UnsafeBuffer cut = new UnsafeBuffer(Arrays.copyOf(answer.bytes(), length));
         int sealed = cut.capacity() - Long.BYTES;
         cut.putShort(EnvelopeDecoder.sealedBytesEncodingOffset(), (short) sealed);
         cut.putLong(
                 sealed,
                 new Mac().use(Stage.KEYS.credentials(Stage.id(50)).key()).of(cut, sealed));
+        return new Datagram(answer.from(), answer.to(), cut.byteArray());
+    }
 
-        stage.deliver(new Datagram(answer.from(), answer.to(), cut.byteArray()));
+    /** Each spoilt copy arrives just before the true one, so it is not dismissed as a repeat. */
+    @Property(seed = "12", tries = 60)
+    void everyCoreSurvivesAFaultyServersNonsense(@ForAll long seed) {
+        begin(seed);
+        stage.transport.script = transfer -> {
+            if (transfer.segmentBytes() >= Chunks.COUNT) {
+                transfer.flow();
+            }
+        };
+        int[] lies = {0};
+        stage.lost = datagram -> {
+            if ((datagram.from() == SHARD_A || datagram.from() == Stage.ORIGIN) && lies[0]++ < ROUNDS) {
+                long home = Inbound.claimedHome(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length);
+                byte[] lie = mutateAndSeal(
+                        datagram.bytes(), Stage.KEYS.credentials(home).key());
+                stage.after(1, () -> stage.deliver(new Datagram(datagram.from(), datagram.to(), lie)));
+            }
+            return false;
+        };
+        stage.box(2, new Offer(2, 4 * Stage.UPLINK_BYTES_PER_S, 1L << 40), new MemoryCache());
+        Home viewer = stage.viewer(50);
+        for (int sequence = 0; sequence < 30; sequence++) {
+            origin.onPublished(LIVE + 5 + sequence / 4);
+            Ending ending = Ending.request(viewer, sequence % 2 == 0 ? SEGMENT + sequence : LIVE + 5 + sequence / 4);
+            stage.after(4_000_000, () -> assertThat(ending.ends).hasSize(1));
+            stage.runMs(1_000);
+        }
+        stage.runMs(5_000);
+        assertThat(viewer.counters().get(HomeCounter.DATAGRAMS_REFUSED)).isPositive();
     }
 
     private void babble(Collection<List<Datagram>> byType, BiFunction<Datagram, Integer, byte[]> prepare) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a large fleet homes poll minutes apart, while servers hear of a change at once. */
 class OldDirectoryTest {
@@ -116,6 +117,20 @@ class OldDirectoryTest {
 
         assertThat(revoked.bid(ended, SEGMENT).isLeased()).isFalse();
         assertThat(honest.bid(kept, SEGMENT).isLeased()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard keeps its grants only in memory", withExceptions = AssertionError.class)
+    void aRevokedHomeAlsoLosesThoseFromBeforeItsShardRestarted() {
+        stage.lend(1, 2);
+        Puppet revoked = new Puppet(stage, 50);
+        Granted ended = revoked.meet(SEGMENT);
+        stage.stop(SHARD_A);
+        stage.shard(SHARD_A);
+        revoke(50);
+        stage.runMs(1_500);
+
+        assertThat(revoked.bid(ended, SEGMENT).isLeased()).isFalse();
     }
 
     @Test

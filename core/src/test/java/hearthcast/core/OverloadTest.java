@@ -27,23 +27,23 @@ class OverloadTest {
     @ParameterizedTest
     @CsvSource({"50, 2", "50, 3", "250, 2", "250, 3"})
     void behindAShortQueueEvenTheFirstSecondsRefuseNoMoreThanTheExcess(int queueMs, double overload) {
+        squeezeSuddenly(queueMs, overload);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a queue of seconds fills before homes hold back", withExceptions = AssertionError.class)
+    void theFirstSecondsOfASqueezeRefuseNoMoreThanTheExcess() {
+        squeezeSuddenly(2_000, 2);
+        squeezeSuddenly(2_000, 3);
+    }
+
+    private static void squeezeSuddenly(int queueMs, double overload) {
         Evening evening = new Evening(queueMs * 1_000L, true);
         double packetsPerS = settle(evening).packetsPerS / overload;
         Evening.Period onset = evening.run(12, packetsPerS);
         evening.run(4, packetsPerS);
 
         assertThat(onset.refusedShare()).isLessThan(1 - 1 / overload);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a queue of seconds fills before homes hold back", withExceptions = AssertionError.class)
-    void theFirstSecondsOfASqueezeRefuseNoMoreThanTheExcess() {
-        Evening evening = new Evening(2_000_000, true);
-        double packetsPerS = settle(evening).packetsPerS / 2;
-        Evening.Period onset = evening.run(12, packetsPerS);
-        evening.run(4, packetsPerS);
-
-        assertThat(onset.refusedShare()).isLessThan(0.5);
     }
 
     /** Returns a usual period. */

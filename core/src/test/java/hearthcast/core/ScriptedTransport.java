@@ -158,7 +158,7 @@ final class ScriptedTransport implements Transport, Assembly {
             }
         }
 
-        private int segmentBytes() {
+        int segmentBytes() {
             return sizes.applyAsInt(ticket.segment());
         }
     }

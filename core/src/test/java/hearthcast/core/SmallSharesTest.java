@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Homes play 4 Mbps with no boxes, from origins whose shares of the cap each fit about one of them. */
 class SmallSharesTest {
@@ -29,9 +28,6 @@ class SmallSharesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a home asks no second origin for what a slow one is sending",
-            withExceptions = AssertionError.class)
     void homesThatMeetAtOneOriginUseTheOthers() {
         IntStream.of(50, 60, 70, 80).forEach(firstHome -> new SmallSharesTest().fourHomesPlayAll(firstHome));
     }
@@ -44,9 +40,6 @@ class SmallSharesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a home asks no second origin for what a slow one is sending",
-            withExceptions = AssertionError.class)
     void severalOriginsSendASegmentThatIsTooMuchForOne() {
         origins(6, 300_000);
         play(50, 1);
@@ -62,9 +55,6 @@ class SmallSharesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a home asks no second origin for what a slow one is sending",
-            withExceptions = AssertionError.class)
     void theOthersThenServeEveryRequest() {
         playWithoutTwoOrigins();
 
@@ -96,6 +86,18 @@ class SmallSharesTest {
         playOverLine(6, lineBytesPerS);
         assertThat(played()).isGreaterThanOrEqualTo(alone.played());
         assertThat(carriedBytes).isLessThanOrEqualTo(alone.carriedBytes * 101 / 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {560_000, 600_000, 640_000})
+    void norDoesItWhenSharesAreSmallToo(int lineBytesPerS) {
+        stage.origins(6, 650_000);
+        shareLine(lineBytesPerS);
+        stage.runMs(2_000);
+        play(50, 1);
+
+        assertThat(played()).isEqualTo(SEGMENTS);
+        assertThat(carriedBytes).isLessThan(SEGMENTS * 2_020_000L);
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Chunks;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A film of 1 Mbps from the origin, on a line that only just carries it. */
 class ThinLineTest {
@@ -22,11 +24,13 @@ class ThinLineTest {
     /** TLS hands over whole records, so the home sees bursts, each much faster than the line. */
     private static final int RECORD_BYTES = 16_384;
 
+    private static final int PACKET_BYTES = 1_400;
     private static final int STEP_US = 10_000;
     private static final int SEGMENTS = 12;
 
     private final Stage stage = new Stage(SHARD_A);
     private final Map<Scripted, Integer> inTransit = new HashMap<>();
+    private int lineBytesPerS = LINE_BYTES_PER_S;
     private Home viewer;
 
     @ParameterizedTest
@@ -56,6 +60,27 @@ class ThinLineTest {
         assertThat(fetch(0, 4)).isEqualTo("PLAYED");
     }
 
+    /** The line needs 3.4 s of the 4. */
+    @Test
+    @ExpectedToFail(
+            value = "boxes that share a line not yet known are taken for slow",
+            withExceptions = AssertionError.class)
+    void aFirstSegmentStaysWithBoxesThatFillTheLine() {
+        lineBytesPerS = 590_000;
+        stage.catalog = Stage.film(SEGMENTS);
+        stage.shard(SHARD_A);
+        stage.origin(25_000_000);
+        for (int serial = 1; serial <= 5; serial++) {
+            stage.box(serial, new Offer(2, 2_500_000, 1L << 40), MemoryCache.full(stage.catalog));
+        }
+        stage.runMs(20_000);
+        viewer = stage.viewer(50);
+        carry();
+
+        assertThat(fetch(0, 4)).isEqualTo("PLAYED");
+        assertThat(stage.transport.transfers).noneMatch(transfer -> transfer.address == Stage.ORIGIN);
+    }
+
     private void start(int segmentS) {
         int bytes = FILM_BYTES_PER_S * segmentS;
         stage.catalog = Stage.catalog(new Track(1_000, bytes, 1_000 * segmentS, SEGMENTS, Track.NONE, bytes));
@@ -70,12 +95,12 @@ class ThinLineTest {
         List<Scripted> open =
                 stage.transport.transfers.stream().filter(Scripted::isOpen).toList();
         for (Scripted transfer : open) {
-            int bytes = inTransit.merge(transfer, LINE_BYTES_PER_S / (1_000_000 / STEP_US) / open.size(), Integer::sum);
+            int bytes = inTransit.merge(transfer, lineBytesPerS / (1_000_000 / STEP_US) / open.size(), Integer::sum);
             int rest = (transfer.end - transfer.first)
                             * stage.catalog.track(SEGMENT).segmentBytes()
                             / Chunks.COUNT
                     - transfer.receivedBytes();
-            if (bytes >= Math.min(RECORD_BYTES, rest)) {
+            if (bytes >= Math.min(transfer.address == Stage.ORIGIN ? RECORD_BYTES : PACKET_BYTES, rest)) {
                 transfer.receive(bytes);
                 inTransit.remove(transfer);
             }

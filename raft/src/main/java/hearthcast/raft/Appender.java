@@ -100,9 +100,11 @@ final class Appender extends LogAppenderBase {
             try {
                 AppendEntriesRequestProto empty = getLeaderState()
                         .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
+                long askedNs = System.nanoTime();
                 if (pulse.append(empty).getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
                     getFollower().updateLastRpcResponseTime();
                     session.onFollowerHeard();
+                    session.onAnswer(askedNs);
                 }
             } catch (IOException | RuntimeException e) {
                 LOG.trace("{}: {}", this, e.toString());

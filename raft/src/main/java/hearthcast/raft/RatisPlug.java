@@ -78,8 +78,11 @@ final class RatisPlug implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        long askedNs = System.nanoTime();
         session.beforeStanding(request);
-        return peers.askVote(request);
+        RequestVoteReplyProto reply = peers.askVote(request);
+        session.onAnswer(askedNs);
+        return reply;
     }
 
     @Override

@@ -63,6 +63,7 @@ final class RatisSession {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final DivisionInfo info;
+    private final ElectionTimeout timeout;
 
     /** Ratis checks an append's term and writes its entries in two steps. A vote must not come between them. */
     private final ReentrantLock peerCalls = new ReentrantLock();
@@ -123,6 +124,7 @@ final class RatisSession {
                 .build();
         division = server.getDivision(group.getGroupId());
         info = division.getInfo();
+        timeout = ElectionTimeout.installIn(division);
     }
 
     void start() throws IOException {
@@ -161,7 +163,7 @@ final class RatisSession {
         if (!info.isLeader()) {
             onFollowerHeard();
             storedAtFollowers.clear();
-        } else if (isInTheWay() || System.nanoTime() - followerHeardNs > LONELY.toNanos()) {
+        } else if (isInTheWay() || System.nanoTime() - followerHeardNs > LONELY.toNanos() * timeout.factor()) {
             stepDown();
         }
     }
@@ -385,6 +387,10 @@ final class RatisSession {
         if (snapshotIndex > commitIndex()) {
             snapshotSource = OptionalInt.of(leader);
         }
+    }
+
+    void onAnswer(long askedNs) {
+        timeout.onAnswer(askedNs);
     }
 
     void onFollowerHeard() {

@@ -66,11 +66,15 @@ class LogRepairTest {
         expect(GENESIS, 10 + Math.max(0, at - HEADER_BYTES) / ENTRY_BYTES, true);
     }
 
+    @Property(tries = 40, seed = "2")
+    void soItIsInALogOfAnEarlierRelease(@ForAll @IntRange(max = 4_000) int bit) throws IOException {
+        unmarkIf(true);
+        flippedBitInAClosedSegmentIsALossOfAllThatFollows(bit);
+    }
+
     @Property
     void anyFlippedBitBeforeTheOpenSegmentsLastEntryIsALoss(@ForAll boolean isOfAnEarlierRelease) throws IOException {
-        if (isOfAnEarlierRelease) {
-            Files.delete(data.mark());
-        }
+        unmarkIf(isOfAnEarlierRelease);
         Path open = dir.resolve("log_inprogress_21");
         byte[] sound = Files.readAllBytes(open);
         for (int bit = 0; bit < 8 * (HEADER_BYTES + 9 * ENTRY_BYTES); bit++) {
@@ -84,8 +88,9 @@ class LogRepairTest {
         }
     }
 
-    @Example
-    void lastEntryThatWasWrittenWholeAndHasGoneBadIsALoss() throws IOException {
+    @Property
+    void lastEntryThatWasWrittenWholeAndHasGoneBadIsALoss(@ForAll boolean isOfAnEarlierRelease) throws IOException {
+        unmarkIf(isOfAnEarlierRelease);
         Path open = dir.resolve("log_inprogress_21");
         byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);
         bytes[HEADER_BYTES + 9 * ENTRY_BYTES + 20] ^= 1;
@@ -94,8 +99,10 @@ class LogRepairTest {
         expect(GENESIS, 29, true);
     }
 
-    @Example
-    void lastEntryThatHasGoneBadIsALossEvenIfItsChecksumEndsInZero() throws IOException {
+    @Property
+    void lastEntryThatHasGoneBadIsALossEvenIfItsChecksumEndsInZero(@ForAll boolean isOfAnEarlierRelease)
+            throws IOException {
+        unmarkIf(isOfAnEarlierRelease);
         Path open = dir.resolve("log_inprogress_21");
         byte[] bytes = Arrays.copyOf(Files.readAllBytes(open), 4_096);
         bytes[HEADER_BYTES + 9 * ENTRY_BYTES + 20] ^= 1;
@@ -171,8 +178,9 @@ class LogRepairTest {
         assertThat(open).hasBinaryContent(before);
     }
 
-    @Example
-    void missingSegmentIsALossUnlessTheSnapshotCoversIt() throws IOException {
+    @Property
+    void missingSegmentIsALossUnlessTheSnapshotCoversIt(@ForAll boolean isOfAnEarlierRelease) throws IOException {
+        unmarkIf(isOfAnEarlierRelease);
         Files.delete(dir.resolve("log_11-20"));
 
         assertThat(new LogRepair(data, GENESIS).isDamaged()).isTrue();
@@ -185,6 +193,13 @@ class LogRepairTest {
 
         assertThat(dir).isEmptyDirectory();
         assertThat(new LogRepair(data, TermIndex.valueOf(3, 20)).isDamaged()).isFalse();
+    }
+
+    /** With a mark, any short log is a loss. Without, the damage itself must be seen. */
+    private void unmarkIf(boolean isOfAnEarlierRelease) throws IOException {
+        if (isOfAnEarlierRelease) {
+            Files.delete(data.mark());
+        }
     }
 
     private void expect(TermIndex snapshot, long lastIndex, boolean damaged) throws IOException {

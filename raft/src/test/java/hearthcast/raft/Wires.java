@@ -18,6 +18,7 @@ final class Wires implements AutoCloseable {
     private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
 
     private volatile int bytesPerS = Integer.MAX_VALUE;
+    private volatile int delayMs;
 
     Wires() throws IOException {
         for (int from = 0; from < 3; from++) {
@@ -53,6 +54,10 @@ final class Wires implements AutoCloseable {
     /** Each connection carries about this much. */
     void slowTo(int bytesPerS) {
         this.bytesPerS = bytesPerS;
+    }
+
+    void delayBy(int ms) {
+        delayMs = ms;
     }
 
     void heal() {
@@ -100,7 +105,7 @@ final class Wires implements AutoCloseable {
                     count >= 0;
                     count = in.getInputStream().read(buffer)) {
                 awaitHealed(from, to);
-                Thread.sleep(1_000L * count / bytesPerS);
+                Thread.sleep(delayMs + 1_000L * count / bytesPerS);
                 out.getOutputStream().write(buffer, 0, count);
             }
             awaitHealed(from, to);

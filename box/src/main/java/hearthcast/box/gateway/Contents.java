@@ -5,14 +5,15 @@ import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An index in memory, with those of its playlists that have been made ready to send. Thread-safe. */
@@ -20,6 +21,8 @@ final class Contents {
     /** A live MPD's segment, by its folder and time. */
     private static final Pattern TIMED =
             Pattern.compile("(" + TrackLayout.LIVE_MPD_FOLDER + ".*/)([0-9]{1,18})\\.\\w+");
+
+    private record Listed(String file, boolean isGap, boolean isRange) {}
 
     private final TitleIndex index;
     private final long heapBytes;
@@ -70,13 +73,27 @@ final class Contents {
     }
 
     private Set<String> unreadIn(String path) {
-        Set<String> files = new HashSet<>();
+        return listedIn(path).stream()
+                .filter(one -> !one.isGap && (one.isRange || !index.files().containsKey(one.file)))
+                .map(Listed::file)
+                .collect(Collectors.toSet());
+    }
+
+    boolean isGap(String file) {
+        return index.playlists().entrySet().stream()
+                .filter(playlist -> playlist.getValue().contains("#EXT-X-GAP"))
+                .flatMap(playlist -> listedIn(playlist.getKey()).stream())
+                .anyMatch(one -> one.isGap && one.file.equals(file));
+    }
+
+    private List<Listed> listedIn(String path) {
+        List<Listed> files = new ArrayList<>();
         boolean isGap = false;
         boolean isRange = false;
         for (PlaylistLine line : PlaylistLine.split(index.playlists().getOrDefault(path, ""))) {
-            String file = line.isUri() && !isGap ? Rungs.resolve(path, line.text()) : "";
-            if (!file.isEmpty() && (isRange || !index.files().containsKey(file))) {
-                files.add(file);
+            String file = line.isUri() ? Rungs.resolve(path, line.text()) : "";
+            if (!file.isEmpty()) {
+                files.add(new Listed(file, isGap, isRange));
             }
             isGap = !line.isUri() && (isGap || line.tag().equals("EXT-X-GAP"));
             isRange = !line.isUri() && (isRange || line.tag().equals("EXT-X-BYTERANGE"));

@@ -1,6 +1,7 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.hls.Dom;
+import hearthcast.client.hls.MpdPeriods;
 import hearthcast.client.hls.TrackLayout;
 import java.net.URI;
 import java.time.Duration;
@@ -25,6 +26,7 @@ record FallbackMpd(Document document, Map<String, URI> files) {
 
     /** Empty unless the fallback's last period is the publisher's. */
     static Optional<FallbackMpd> of(String published, Element theirs, URI url, Instant now) {
+        MpdPeriods.dropEarly(theirs);
         LiveMpd own = new LiveMpd(published);
         List<FallbackSeries> offered = seriesOf(Dom.children(theirs, "Period").getLast());
         Map<String, URI> files = new HashMap<>();

@@ -115,7 +115,7 @@ final class FallbackMpds {
         if (last == null || (last.mpd.isDone() && System.nanoTime() - last.atNs > FRESH.toNanos())) {
             var mpd = CompletableFuture.completedFuture(source.url)
                     .thenCompose(this::get)
-                    .thenApply(answer -> parse(answer, source, published))
+                    .thenApply(answer -> parse(answer, published))
                     .exceptionally(_ -> Optional.empty());
             last = new Reading(mpd, System.nanoTime());
             readings.putLast(source, last);
@@ -141,15 +141,12 @@ final class FallbackMpds {
         return answer;
     }
 
-    private static Optional<FallbackMpd> parse(HttpResponse<byte[]> answer, Source source, String published) {
+    private static Optional<FallbackMpd> parse(HttpResponse<byte[]> answer, String published) {
         try {
             return answer.statusCode() != HttpResponseStatus.OK.code()
                     ? Optional.empty()
                     : FallbackMpd.of(
-                            published,
-                            Dom.parse(new ByteArrayInputStream(answer.body())),
-                            URI.create(source.url),
-                            Instant.now());
+                            published, Dom.parse(new ByteArrayInputStream(answer.body())), answer.uri(), Instant.now());
         } catch (SAXException | IOException _) {
             return Optional.empty();
         }

@@ -1,6 +1,7 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.hls.Dom;
+import hearthcast.client.hls.MpdPeriods;
 import hearthcast.client.hls.MpdTemplates;
 import java.net.URI;
 import java.time.Duration;
@@ -88,7 +89,7 @@ record FallbackSeries(List<Element> levels) {
         return DateTimeFormatter.ISO_DATE_TIME
                 .withZone(ZoneOffset.UTC)
                 .parse(levels.getLast().getAttribute("availabilityStartTime"), Instant::from)
-                .plus(period.hasAttribute("start") ? Duration.parse(period.getAttribute("start")) : Duration.ZERO)
+                .plusMillis(MpdPeriods.startMs(period))
                 .minusMillis(Math.round((double) number("presentationTimeOffset", 0) * 1000 / (double) timescale()));
     }
 

@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.client.Fetched;
 import hearthcast.client.Fetched.From;
+import hearthcast.client.directory.Played;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.gateway.Guide;
@@ -45,6 +46,7 @@ final class FileSender {
     private final Reply reply;
     private final Memory memory;
     private final ObjLongConsumer<GatewayCounter> counters;
+    private final Played played;
     private final Playback playback;
     private final List<Piece> pieces;
     private final String contentType;
@@ -62,11 +64,13 @@ final class FileSender {
             Request request,
             Reply reply,
             Memory memory,
-            ObjLongConsumer<GatewayCounter> counters) {
+            ObjLongConsumer<GatewayCounter> counters,
+            Played played) {
         this.request = request;
         this.reply = reply;
         this.memory = memory;
         this.counters = counters;
+        this.played = played;
         playback = file.playback();
         pieces = file.pieces();
         contentType = file.contentType();
@@ -79,8 +83,9 @@ final class FileSender {
             Request request,
             Reply reply,
             Memory memory,
-            ObjLongConsumer<GatewayCounter> counters) {
-        this(chosen.file(), request, reply, memory, counters);
+            ObjLongConsumer<GatewayCounter> counters,
+            Played played) {
+        this(chosen.file(), request, reply, memory, counters, played);
         isChosen = true;
         initialization = chosen.initialization();
         inHand = chosen.inHand().getAndSet(null);
@@ -194,6 +199,7 @@ final class FileSender {
                     TimeUnit.NANOSECONDS.sleep(Math.min(aheadNs, LONGEST_GAP.toNanos()));
                 }
             }
+            playback.onSent(piece, length, played);
             reply.write(content, at, length);
             counters.accept(GatewayCounter.BYTES_SENT, length);
             at += length;
@@ -238,6 +244,7 @@ final class FileSender {
             } else {
                 reply.start(range, size);
             }
+            played.add(Played.Count.CACHE, initialization.length);
             for (int at = 0; at < initialization.length; at += Reply.SLICE_BYTES) {
                 reply.write(initialization, at, Math.min(Reply.SLICE_BYTES, initialization.length - at));
             }

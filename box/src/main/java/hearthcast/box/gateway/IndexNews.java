@@ -38,11 +38,14 @@ final class IndexNews {
     private @Nullable Contents contents;
     private int sequence = -1;
     private long arrivedNs;
+    private volatile long publishedNs;
+    private int dated = -1;
 
     /** From the publisher's calendar to this clock, for the promptest index since a shard last vouched for one. */
     private long leastAgeNs = Long.MAX_VALUE;
 
     private boolean areRelaysBehind;
+    private volatile boolean isHidden;
 
     IndexNews(int id, long segmentNs, SegmentFetcher fetcher, Indexes indexes, LongSupplier clockNs) {
         this.id = id;
@@ -86,6 +89,11 @@ final class IndexNews {
         return wholeFailure != null || newest() > before ? wholeFailure : failure;
     }
 
+    /** Whether the latest look knew of nothing newer, but could not reach the origins that would. For any thread. */
+    boolean isHidden() {
+        return isHidden;
+    }
+
     boolean hasUnread(int upTo) {
         return unread.floorKey(upTo) != null;
     }
@@ -99,24 +107,41 @@ final class IndexNews {
                 ? indexes.apply(arrival.fetched, contents, number - sequence)
                 : indexes.read(arrival.fetched);
         if (read == null) {
+            date(arrival.fetched.segment());
             return readWhole(number, patience);
         }
         long ageNs = arrival.atNs - TimeUnit.MILLISECONDS.toNanos(read.index().writtenMs());
         leastAgeNs = arrival.isCertain ? ageNs : Math.min(leastAgeNs, ageNs);
         areRelaysBehind = read.index().writtenMs() != 0 && ageNs - leastAgeNs > LATE_SEGMENTS * segmentNs;
-        return keep(number, read);
+        return keep(arrival.fetched.segment(), read);
     }
 
     /** Fetches the newest that is known to exist, trying for as long as the player can wait. */
     Contents insist(Patience patience) throws Unavailable, InterruptedException {
-        int edge = edge(TrackLayout.INDEX_TRACK);
-        return keep(edge, indexes.load(SegmentKey.of(id, TrackLayout.INDEX_TRACK, edge), patience));
+        long newest = SegmentKey.of(id, TrackLayout.INDEX_TRACK, edge(TrackLayout.INDEX_TRACK));
+        return keep(newest, indexes.load(newest, patience));
     }
 
-    private Contents keep(int number, Contents read) {
-        sequence = number;
+    /** The latest time at which the last one read can have been published. From any thread. */
+    long publishedNs() {
+        return publishedNs;
+    }
+
+    private Contents keep(long segment, Contents read) throws InterruptedException {
+        date(segment);
+        sequence = SegmentKey.sequence(segment);
         contents = read;
         return read;
+    }
+
+    /** A delta and its whole index are published together, and the home may know the age of only one. */
+    private void date(long segment) throws InterruptedException {
+        Duration age = Segments.await(fetcher.newestFor(segment));
+        long atNs = clockNs.getAsLong() - age.toNanos();
+        if (SegmentKey.sequence(segment) != dated || atNs - publishedNs < 0) {
+            dated = SegmentKey.sequence(segment);
+            publishedNs = atNs;
+        }
     }
 
     private Contents readWhole(int least, Patience patience) throws Unavailable, InterruptedException {
@@ -136,13 +161,15 @@ final class IndexNews {
         try {
             Fetched fetched = Segments.await(fetcher.fetchNewest(from, patience.atMost(Indexes.DEADLINE)));
             arrivedNs = clockNs.getAsLong();
+            isHidden = false;
             unread.put(SegmentKey.sequence(fetched.segment()), new Arrival(fetched, arrivedNs, isCertain));
             return null;
         } catch (RefusedException refused) {
             if (refused.reason() == Refusal.NO_SCHEDULER || (edge(track) < 0 && track == TrackLayout.INDEX_TRACK)) {
                 throw Unavailable.of(refused);
             }
-            return refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
+            isHidden = refused.reason() == Refusal.UNAVAILABLE && edge(track) <= newest();
+            return isHidden || refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
         }
     }
 

@@ -98,6 +98,11 @@ final class OpenTitle {
         return mpds;
     }
 
+    /** How old its index is at least. */
+    Duration indexAge() {
+        return Duration.ofNanos(clockNs.getAsLong() - news.publishedNs());
+    }
+
     Playback playback() {
         return playback;
     }
@@ -160,14 +165,26 @@ final class OpenTitle {
 
     /** Fails once a newer index has long been missing, unless this player is rewound, or one in its home is playing so. */
     void requireUsefulPlaylists(Caller caller) throws Unavailable {
-        long nowNs = clockNs.getAsLong();
-        if (title.live()
-                && !hasEnded()
-                && nowNs - confirmedNs > STALE_NS
-                && nowNs - rewoundNs > STALE_NS
-                && rewinders.placeOf(caller).stream().noneMatch(this::isFarFromEnd)) {
+        if (hasLongAwaitedNews(caller, confirmedNs)) {
             throw Objects.requireNonNullElseGet(isStale() ? failure : newerIsMissing, Patience::exhausted);
         }
+    }
+
+    /**
+     * Whether the channel has long stood still for this player, and may be going on at origins that are out of reach. Without a
+     * fallback the old playlist is still the best answer, since players wait out an outage on it, and give up on errors.
+     */
+    boolean isHiddenFrom(Caller caller) {
+        return news.isHidden() && hasLongAwaitedNews(caller, movedNs);
+    }
+
+    private boolean hasLongAwaitedNews(Caller caller, long sinceNs) {
+        long nowNs = clockNs.getAsLong();
+        return title.live()
+                && !hasEnded()
+                && nowNs - sinceNs > STALE_NS
+                && nowNs - rewoundNs > STALE_NS
+                && rewinders.placeOf(caller).stream().noneMatch(this::isFarFromEnd);
     }
 
     /** A player asks for a live file, or this range of it. */

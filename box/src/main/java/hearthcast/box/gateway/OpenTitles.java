@@ -56,8 +56,8 @@ final class OpenTitles {
         /** At the title's fallback. */
         record Elsewhere(Title title, String location) implements Found {}
 
-        /** ffmpeg reads an MPD as live for good, and takes no error for its end. It does stop at a segment with no content. */
-        record PastEnd() implements Found {}
+        /** For ffmpeg past an MPD's end, since it takes no error for that; and for a gap, since VLC takes an error for the end. */
+        record NoContent() implements Found {}
 
         record Nothing(String why) implements Found {}
     }
@@ -88,7 +88,7 @@ final class OpenTitles {
         Target target = request.target();
         Title later = laterEditionFor(title, target);
         Found inLater = later == null ? null : find(later, request);
-        if (inLater instanceof Found.File || inLater instanceof Found.PastEnd) {
+        if (inLater instanceof Found.File || inLater instanceof Found.NoContent) {
             return inLater;
         }
         OpenTitle opened = open(title);
@@ -139,8 +139,9 @@ final class OpenTitles {
             return new Found.Redirect(
                     HttpResponseStatus.FOUND, target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
         }
-        if (later == null && request.isFfmpeg() && contents.isPastEnd(target.path())) {
-            return new Found.PastEnd();
+        if ((request.isVlc() && contents.isGap(target.file()))
+                || (later == null && request.isFfmpeg() && contents.isPastEnd(target.path()))) {
+            return new Found.NoContent();
         }
         opened.requireNewest();
         return new Found.Nothing("the title has no such file");
@@ -188,8 +189,9 @@ final class OpenTitles {
             }
             long nowNs = System.nanoTime();
             String asItRan = contents.index().notes().get(TitleIndex.RUNNING_NOTE + target.path());
-            Document shown =
-                    hasEnded ? mpd.endForWatchers(published, asItRan, nowNs) : mpd.whileRunning(published, nowNs);
+            Document shown = hasEnded
+                    ? mpd.endForWatchers(published, asItRan, nowNs)
+                    : mpd.whileRunning(published, opened.indexAge(), nowNs);
             // Once ffmpeg has seen a period with a duration, it finds none in an MPD without.
             Document sent = request.player() == Player.DESKTOP && !hasEnded ? published : shown;
             return inEdition(sent.withLocation(target.relativeUrl()), title, target);

@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
+import hearthcast.client.directory.Played;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Nonce;
@@ -70,6 +71,10 @@ final class Playback {
     String tag(Piece piece) {
         long key = key(piece);
         return Long.toHexString(key) + OpenTitles.mark(SegmentKey.title(key) == id ? nonce : segments.nonce(key));
+    }
+
+    void onSent(Piece piece, int bytes, Played played) {
+        segments.sentBytes().onSent(key(piece), bytes, played);
     }
 
     /** The player has a file in its own cache, and the edition must stay for it too. */

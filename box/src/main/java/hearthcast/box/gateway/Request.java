@@ -33,9 +33,13 @@ record Request(HttpRequest head, String address, Target target, Player player, P
 
     /** VLC stops for good at a third. */
     boolean hasSpentItsRedirects() {
-        return head.headers().get("User-Agent", "").contains("VLC/")
+        return isVlc()
                 && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && target.waited().compareTo(Patience.LONGEST_SILENCE) > 0;
+    }
+
+    boolean isVlc() {
+        return head.headers().get("User-Agent", "").contains("VLC/");
     }
 
     /** mpv reads with ffmpeg's library. */

@@ -111,6 +111,11 @@ final class Responder {
         starts.onRequest(title, target);
         try {
             Found found = streams.find(title, request, fallback != null);
+            if (elsewhere != null
+                    && found instanceof Found.Text
+                    && titles.open(title).isHiddenFrom(Caller.of(request))) {
+                throw new CutOffException();
+            }
             if (isRecalled && found instanceof Found.Nothing) {
                 reloaders.onGone(asked);
             }
@@ -152,25 +157,17 @@ final class Responder {
                     DocumentSender.send(sent, query, request, reply);
                 }
             }
-            case Found.File file -> send(new FileSender(file, request, reply, forSegments, this::count), reply);
-            case Found.Chosen chosen -> send(new FileSender(chosen, request, reply, forSegments, this::count), reply);
+            case Found.File file ->
+                new FileSender(file, request, reply, forSegments, this::count, pilot.played()).send();
+            case Found.Chosen chosen ->
+                new FileSender(chosen, request, reply, forSegments, this::count, pilot.played()).send();
             case Found.Redirect(HttpResponseStatus status, String location) -> reply.redirect(status, location);
             case Found.Elsewhere(Title title, String location) -> {
                 count(GatewayCounter.CUT_OFF, 1);
                 sendAway(location, title, request, reply);
             }
-            case Found.PastEnd _ -> reply.noContent();
+            case Found.NoContent _ -> reply.noContent();
             case Found.Nothing(String why) -> notFound(why, reply);
-        }
-    }
-
-    private void send(FileSender sender, Reply reply) throws IOException, InterruptedException, Unavailable {
-        try {
-            sender.send();
-        } finally {
-            if (Count.CACHE.label().equals(reply.headers().get(Gateway.SOURCE_HEADER))) {
-                pilot.played().add(Count.CACHE, reply.bodyBytes());
-            }
         }
     }
 

@@ -49,6 +49,7 @@ final class Segments {
     private final SegmentFetcher fetcher;
     private final LinkedHashMap<Name, Kept> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Name, CompletableFuture<Fetched>> underway = new HashMap<>();
+    private final SentBytes sentBytes = new SentBytes();
     private long recentBytes;
     private volatile long shortUntilNs = System.nanoTime();
     private volatile long overloadedUntilNs = System.nanoTime();
@@ -159,6 +160,10 @@ final class Segments {
         return title == null ? Nonce.NONE : title.nonce();
     }
 
+    SentBytes sentBytes() {
+        return sentBytes;
+    }
+
     boolean isShortage() {
         return System.nanoTime() - shortUntilNs < 0;
     }
@@ -233,6 +238,7 @@ final class Segments {
             throw new IllegalStateException("the viewer changed track although it was told not to");
         }
         lastRefusal = null;
+        sentBytes.onFetched(fetched);
         Kept stale = recent.put(
                 new Name(fetched.segment(), name.edition, false), new Kept(fetched.content(), System.nanoTime()));
         recentBytes += fetched.content().length - (stale == null ? 0 : stale.content.length);

@@ -26,9 +26,9 @@ final class ShownMpd {
     private long closingUntilNs;
     private @Nullable Document recording;
 
-    synchronized Document whileRunning(Document published, long nowNs) {
+    synchronized Document whileRunning(Document published, Duration age, long nowNs) {
         recording = null;
-        running = standstill.apply(published, nowNs);
+        running = standstill.apply(published, age, nowNs);
         return running;
     }
 

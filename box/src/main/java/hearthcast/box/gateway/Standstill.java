@@ -45,7 +45,8 @@ final class Standstill {
 
     private long askedMs;
 
-    Document apply(Document published, long nowNs) {
+    /** @param age for how long at least it has been published */
+    Document apply(Document published, Duration age, long nowNs) {
         String now = published.text();
         Matcher depth = DEPTH.matcher(now);
         if (!depth.find()) {
@@ -58,7 +59,8 @@ final class Standstill {
             // Nobody has the old one, if nobody has been reloading it.
             isStill &= nowMs - askedMs < LONGEST_AWAY_MS;
             isLate &= isStill;
-            onChange(now, nowMs, halfMs);
+            boolean wasUnwatched = !isStill && (text.isEmpty() || nowMs - askedMs >= halfMs);
+            onChange(now, wasUnwatched ? nowMs - age.toMillis() : nowMs, halfMs);
         }
         askedMs = nowMs;
         if (!isStill && nowMs - movedMs >= halfMs) {

@@ -2,6 +2,7 @@ package hearthcast.box.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.directory.Played;
 import hearthcast.client.hls.Piece;
 import hearthcast.core.catalog.Nonce;
 import io.netty.channel.ChannelFuture;
@@ -37,11 +38,11 @@ class FileSenderTest {
     @Test
     void aPlayerThatReadsSteadilyKeepsItsSegmentWhileAnotherWaitsForTheRoom() throws Exception {
         var file = new OpenTitles.Found.File(
-                new Playback(0, Nonce.NONE, null, null, _ -> {}), "video/mp2t", List.of(piece), false);
+                new Playback(0, Nonce.NONE, null, new Segments(null), _ -> {}), "video/mp2t", List.of(piece), false);
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/show/a.ts");
 
         var request = new Request(head, "", Target.parse(head.uri()), Player.of(head.headers()), new Patience());
-        new FileSender(file, request, reply, memory, (_, _) -> {}).send();
+        new FileSender(file, request, reply, memory, (_, _) -> {}, new Played()).send();
 
         rival.get();
         assertThat(reply.bodyBytes()).isEqualTo(piece.length());

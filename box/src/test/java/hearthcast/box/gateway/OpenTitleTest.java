@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.box.playback.MemoryCluster;
 import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -22,6 +23,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenTitleTest {
     private static final byte[] INDEX = new TitleIndex("live.m3u8", Map.of(), Map.of(), List.of()).toBytes();
@@ -48,6 +50,43 @@ class OpenTitleTest {
         cluster.stored.clear();
         nowNs += Duration.ofSeconds(16).toNanos();
         assertThatThrownBy(() -> open.currentIndex(new Patience(), false)).isInstanceOf(Unavailable.class);
+    }
+
+    @Test
+    void aChannelWhoseKeepersAreOutOfReachCountsAsHiddenButKeepsItsOldPlaylist() throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        Caller caller = new Caller("", 0);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.areKeepersOutOfReach = true;
+        Contents first = reload(open);
+        nowNs += Duration.ofSeconds(8).toNanos();
+        reload(open);
+        assertThat(open.isHiddenFrom(caller)).isFalse();
+
+        nowNs += Duration.ofSeconds(8).toNanos();
+        assertThat(reload(open)).isSameAs(first);
+        assertThat(open.isHiddenFrom(caller)).isTrue();
+
+        cluster.areKeepersOutOfReach = false;
+        nowNs += Duration.ofSeconds(8).toNanos();
+        reload(open);
+        assertThat(open.isHiddenFrom(caller)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it looks like an outage, and players give up on errors",
+            withExceptions = AssertionError.class)
+    void aHiddenChannelsOldPlaylistIsNotServedForGood() throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.areKeepersOutOfReach = true;
+        for (int reloads = 0; reloads < 4; reloads++) {
+            reload(open);
+            nowNs += Duration.ofSeconds(8).toNanos();
+        }
+
+        assertThatThrownBy(() -> open.requireUsefulPlaylists(new Caller("", 0))).isInstanceOf(Unavailable.class);
     }
 
     @Test
@@ -96,7 +135,9 @@ class OpenTitleTest {
         for (int count = 495; count < 505; count++) {
             publish(stream, playlist, count);
         }
+        cluster.stillFor = key -> Duration.ofSeconds(SegmentKey.track(key) == TrackLayout.DELTA_TRACK ? 30 : 0);
         assertThat(open.currentIndex(new Patience(), false).index().files()).hasSize(504);
+        assertThat(open.indexAge()).hasSeconds(30);
 
         // As a publisher of 0.4.0 goes on, with no deltas.
         cluster.stored.put(newestWhole().getKey() + 1, INDEX);

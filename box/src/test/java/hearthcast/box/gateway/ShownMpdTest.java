@@ -222,7 +222,7 @@ class ShownMpdTest {
         long nowNs = Duration.ofSeconds(second).toNanos();
         return (published.text().contains("static")
                         ? shown.endForWatchers(published, null, nowNs)
-                        : shown.whileRunning(published, nowNs))
+                        : shown.whileRunning(published, Duration.ZERO, nowNs))
                 .text();
     }
 

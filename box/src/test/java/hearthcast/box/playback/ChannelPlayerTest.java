@@ -13,6 +13,7 @@ import hearthcast.server.publish.LiveEnv;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -91,7 +92,13 @@ class ChannelPlayerTest extends ChannelStage {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, false", "true, true, false", "false, false, false", "false, true, true"})
+    @CsvSource({
+        "true, false, false",
+        "true, true, false",
+        "false, false, false",
+        "false, true, false",
+        "false, true, true"
+    })
     void aPlayerKeepsItsNumbersAtAnEndWhenTheNextProgrammeBegins(
             boolean sawTheEnd, boolean anotherTunesIn, boolean boxRestarts) throws Exception {
         goOnAir();
@@ -117,6 +124,20 @@ class ChannelPlayerTest extends ChannelStage {
 
         assertThat(cluster.text(rung)).isEqualTo(followed + "#EXT-X-ENDLIST\n");
         assertThat(cluster.text("tv/" + lastUri(lastUri("top.m3u8")))).isEqualTo("c 300 2");
+    }
+
+    @Test
+    void aPlayerIsNumberedOnIntoAnEditionThatCameAndEndedBetweenTwoReloads() throws Exception {
+        goOnAir();
+        String rung = "tv/" + lastUri("top.m3u8");
+        cluster.text(rung);
+        replaceWith("b");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        replaceWith("c");
+
+        assertThat(cluster.text(rung))
+                .containsSubsequence("MEDIA-SEQUENCE:2\n", "300-2.m4s", "DISCONTINUITY\n", "ENDLIST");
     }
 
     @ParameterizedTest
@@ -235,8 +256,10 @@ class ChannelPlayerTest extends ChannelStage {
         cluster.control = () -> {
             throw new IOException("control is out of this publisher's reach");
         };
-        cluster.isOutOfSight = null; // All its origins answer, and have yet to hear of the next edition.
         old.end(HIGH, LOW);
+        assertThat(pollAlone(replaced)).as("while an origin is away too").isEqualTo(State.PUBLISHING);
+        assertThat(cluster.text(rung)).isEqualTo(followed);
+        cluster.isOutOfSight = null; // All its origins answer, and have yet to hear of the next edition.
         assertThat(pollAlone(replaced)).isEqualTo(State.ENDED);
         if (boxRestarts) {
             cluster.restartGateway();
@@ -401,6 +424,16 @@ class ChannelPlayerTest extends ChannelStage {
         assertThat(cluster.get(segment.formatted(3), ffmpeg).statusCode()).isEqualTo(404);
         assertThat(cluster.get(segment.formatted(6), ffmpeg).statusCode()).isEqualTo(204);
         assertThat(cluster.get(segment.formatted(6)).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void aHomesFirstPlayerGetsTheDeepWindowIfItTunesInDuringAnOutage() throws Exception {
+        entry = "top.mpd";
+        goOnAir();
+        cluster.stillFor = _ -> Duration.ofMinutes(10);
+
+        assertThat(mpd("User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN))
+                .contains("PT86400S", "<Period duration=");
     }
 
     @Test

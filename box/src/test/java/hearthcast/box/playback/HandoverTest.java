@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One publisher carries on another's programme, and alone keeps its numbers right. Encoders are called a, b and so on. */
 class HandoverTest extends ChannelStage {
@@ -474,6 +475,125 @@ class HandoverTest extends ChannelStage {
         NavigableMap<Long, Seen> window = window(current(), HIGH);
         assertThat(window.lastEntry().getValue().content()).isEqualTo(lives ? "a 900 50" : "b 900 12");
         assertThat(window.containsKey(0L)).isEqualTo(lives);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, false", "top.m3u8, true", "900.m3u8, false"})
+    void anEventThatLeaptHasItsStartAgainOnceItHasEnded(String manifest, boolean isRestarted) throws Exception {
+        LiveChannel channel = leapInAnEvent(manifest);
+        if (isRestarted) {
+            running.clear();
+            channel = publisher(encoder, manifest, false);
+            encode(41, HIGH, LOW);
+        }
+        Title leapt = current();
+
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+
+        assertThat(states).containsEntry(channel, State.ENDED);
+        assertThat(index(leapt).hasEnded()).isTrue();
+        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0)).containsEntry(40L, seen("b", 40));
+        assertThat(index(current()).hasEnded()).isTrue();
+        assertThat(current().programme()).isNotEqualTo(leapt.programme());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"origins fail", "a file is gone", "the next event begins"})
+    void aRecordingStaysUnlessAllOfItCanBeMadeAgain(String why) throws Exception {
+        LiveChannel channel = leapInAnEvent("top.m3u8");
+        Title leapt = current();
+        encoder.end(HIGH, LOW);
+        while (!index(leapt).hasEnded()) {
+            pass(STEP_MS);
+        }
+        switch (why) {
+            case "origins fail" -> cluster.failsToStore = key -> SegmentKey.sequence(key) == 20;
+            case "a file is gone" -> Files.delete(encoder.folder.resolve("900-39.m4s"));
+            default -> encoder.segment(0, HIGH, LOW);
+        }
+
+        for (long untilMs = nowMs + 70_000; nowMs < untilMs; nowMs += 1000) {
+            var _ = catchThrowableOfType(IOException.class, () -> channel.poll(nowMs));
+        }
+
+        assertThat(channel.poll(nowMs)).isEqualTo(State.ENDED);
+        assertThat(current().id()).isEqualTo(leapt.id());
+        assertThat(SegmentKey.title(cluster.stored.lastKey())).isEqualTo(leapt.id());
+    }
+
+    @Test
+    void aRerunGivesBackTheStartThatALeapHasOnlyJustDropped() throws Exception {
+        encoder.window = 100;
+        onAir(encoder, "top.m3u8", 6);
+        running.clear();
+        cluster.standBy(0);
+        cluster.crashedUnder = 0;
+        publisher(encoder, "top.m3u8", false);
+        encode(6, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        while (!index(current()).hasEnded()) {
+            pass(STEP_MS);
+        }
+        running.clear();
+
+        publisher(encoder, "top.m3u8", false);
+        pass(20_000);
+
+        assertThat(window(current(), HIGH)).hasSize(7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a playlist's numbers have no holes, and may not go back",
+            withExceptions = AssertionError.class)
+    void anEventThatLeaptHasItsStartWhileItRuns() throws Exception {
+        leapInAnEvent("top.m3u8");
+
+        assertThat(window(current(), HIGH).firstEntry().getValue().content()).endsWith("900 0");
+    }
+
+    @Test
+    void aRerunFinishesARemakeWhosePublisherDied() throws Exception {
+        leapInAnEvent("top.m3u8");
+        encoder.end(HIGH, LOW);
+        while (!index(current()).hasEnded()) {
+            pass(STEP_MS);
+        }
+        running.clear();
+
+        publisher(encoder, "top.m3u8", false);
+        pass(20_000);
+
+        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+    }
+
+    @Test
+    void aRemakeOutwaitsADeadRungOfLongSegments() throws Exception {
+        leapInAnEvent("top.m3u8");
+        encoder.segment(41, HIGH);
+        encoder.write(
+                "900.m3u8", Files.readString(encoder.folder.resolve("900.m3u8")).replace("2,\n900-41", "8,\n900-41"));
+        encoder.end(HIGH);
+
+        pass(70_000);
+
+        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+    }
+
+    /** Onto encoder b, which lists all of it. */
+    private LiveChannel leapInAnEvent(String manifest) throws IOException {
+        encoder.window = 100;
+        onAir(encoder, manifest, 6);
+        running.clear();
+        cluster.crashedUnder = 0;
+        encoder = encoder("b", 40);
+        encoder.window = 100;
+        LiveChannel channel = publisher(encoder, manifest, false);
+        encode(39, HIGH, LOW);
+        encode(40, HIGH, LOW);
+        assertThat(window(current(), HIGH).firstKey()).isGreaterThan(100_000);
+        return channel;
     }
 
     @Test

@@ -120,6 +120,106 @@ class KeyChangesTest extends PackageStage {
         assertThat(played("v.m3u8")).containsExactly(media("video"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"session/123e4567-e89b-12d3-a456-42661417400N/k1", "aN%2BZq%3D/k1", "k?id=N", "170000000N/k"})
+    void anUnchangedPackageCanBePublishedWhateverItsKeysUrlBecomes(String key) throws Exception {
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("a.ts")
+                        : keyed(key.replace("N", "" + lists.incrementAndGet()), "a.ts"),
+                "ETag: same");
+
+        assertOnlyEverPlays(media("a.ts"));
+    }
+
+    @Test
+    void soCanOneWhoseETagIsOtherInEveryAnswerToo() throws Exception {
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts") ? media("a.ts") : keyed("" + lists, "a.ts"),
+                "ETag: " + lists.incrementAndGet());
+
+        assertOnlyEverPlays(media("a.ts"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "half-written", "preview", "slate", "encrypted slate", "other ads"})
+    void aSecondReadingThatLacksSegmentsIsNotPublished(String second) throws Exception {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok(media(ask.name()), "ETag: same")
+                : ok(
+                        switch (lists.incrementAndGet() == 2 ? second : "") {
+                            case "empty" -> "#EXTM3U\n";
+                            case "half-written" -> keyed("k?at=2", "a.ts").replace("#EXT-X-ENDLIST\n", "");
+                            case "preview" -> keyed("k?at=2", "a.ts");
+                            case "slate" -> playlist("", "slate.ts");
+                            case "encrypted slate" -> keyed("other", "slate.ts");
+                            case "other ads" -> keyed("other", "a.ts", "ad.ts");
+                            default -> keyed("k?at=" + lists, "a.ts", "b.ts");
+                        });
+
+        assertOnlyEverPlays(media("a.ts"), media("b.ts"));
+    }
+
+    @Test
+    void aShorterFilmThatTakesTheSameNamesBeforeAnySizeIsAskedForIsRefused() {
+        cdn.script = ask -> ask.name().endsWith(".ts")
+                ? ok(media(ask.name()), "ETag: same")
+                : ok(lists.incrementAndGet() == 1 ? keyed("1", "a.ts", "b.ts") : keyed("2", "a.ts"));
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @Test
+    void soIsASignedKeyThatChangesBeforeAnySizeIsAskedFor() {
+        cdn.script = ask -> ask.name().equals("a.ts")
+                ? ok(media("under 2"), "ETag: same")
+                : ok(keyed(Math.min(2, lists.incrementAndGet()) + "?at=" + lists, "a.ts"));
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @Test
+    void aNewIvIsAChangeEvenIfTheKeysUrlIsOtherAtEveryReading() {
+        cdn.script = ask -> ask.name().equals("a.ts")
+                ? ok(media("under 1"), "ETag: same")
+                : ok(playlist(
+                        "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.invalid/k?at=%d\",IV=0x%032d\n"
+                                .formatted(lists.incrementAndGet(), Math.min(2, lists.get())),
+                        "a.ts"));
+
+        assertThatThrownBy(() -> publish(edition("/v.m3u8"))).hasMessageContaining("changed while");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAMPLE-AES, 600, false", "SAMPLE-AES, 600, true", "AES-128, 0, true"})
+    void aPackageThatIsEncryptedAnewJustBeforeItsFirstSegmentIsRefused(String method, int clear, boolean isSigned) {
+        AtomicInteger key = new AtomicInteger(1);
+        cdn.script = ask -> ok(
+                ask.name().equals("a.ts")
+                        ? media("c".repeat(clear) + key)
+                        : keyed(key + (isSigned ? "?at=" + lists.incrementAndGet() : ""), "a.ts")
+                                .replace("AES-128", method));
+        Edition edition = edition("/v.m3u8");
+        key.set(2);
+
+        assertThatThrownBy(() -> publish(edition)).hasMessageContaining("changed while");
+    }
+
+    /** Without the operator's word that the source varies, it may be refused instead. */
+    private void assertOnlyEverPlays(String... segments) throws Exception {
+        try {
+            publish(edition("/v.m3u8"));
+            assertThat(played("v.m3u8")).containsExactly(segments);
+        } catch (BadInput refusal) {
+            assertThat(refusal).hasMessageContaining("changed while");
+            assertThat(cluster.titles).isEmpty();
+        }
+        lists.set(0);
+        publish(varying());
+        assertThat(played("v.m3u8")).containsExactly(segments);
+    }
+
     private Edition varying() {
         return new Edition(
                 new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access(), Flag.PUBLIC_URLS, Flag.SOURCE_VARIES));

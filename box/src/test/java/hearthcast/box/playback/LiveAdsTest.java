@@ -224,7 +224,11 @@ class LiveAdsTest extends CdnStage {
                             "#EXT-X-DISCONTINUITY\n",
                             "-504.ts");
         }
-
+        assertThat(cluster.get("tv/hearthcast-files/gap.ts", "User-Agent", "VLC/3.0.21")
+                        .statusCode())
+                .isEqualTo(204);
+        assertThat(cluster.get("tv/v-502.ts", "User-Agent", "VLC/3.0.21").statusCode())
+                .isEqualTo(404);
         run(20);
         for (String rung : List.of("v", "w")) {
             assertThat(playlist(rung + ".m3u8"))
@@ -246,6 +250,24 @@ class LiveAdsTest extends CdnStage {
         run(30);
 
         long source = nowMs / 2000 - WINDOW + 1 - 494;
+        long shown = Long.parseLong(playlist("v.m3u8").replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
+        assertThat(Math.abs(shown - source)).matches(apart -> apart == 0 || apart > WINDOW);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only gaps could part the numbers, and Video.js does not know gaps",
+            withExceptions = AssertionError.class)
+    void norDoesATwinEncoderThatTakesOver() throws Exception {
+        cluster.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/tv/"));
+        cdn.script = ask -> !ask.name().equals("v.m3u8") || nowMs < 1_004_000
+                ? plain(ask, 0)
+                : nowMs < 1_006_000 ? status(503) : ok(window(2, WINDOW, "", n -> "t-1" + n + ".ts"));
+        start("/v.m3u8");
+        run(60);
+
+        long source = Long.parseLong(playlist("v.m3u8").replaceAll("(?s).*?t-1(\\d+).*", "$1"));
+
         long shown = Long.parseLong(playlist("v.m3u8").replaceAll("(?s).*MEDIA-SEQUENCE:(\\d+).*", "$1"));
         assertThat(Math.abs(shown - source)).matches(apart -> apart == 0 || apart > WINDOW);
     }
@@ -403,6 +425,25 @@ class LiveAdsTest extends CdnStage {
 
     @Test
     void anEventsWindowSlidesOnceAnIndexWouldGrowTooLarge(@TempDir Path folder) throws Exception {
+        overfillAnEvent(folder);
+
+        assertThat(playlist("v.m3u8"))
+                .contains("MEDIA-SEQUENCE:100\n", "\n100.ts", "\n299.ts")
+                .doesNotContain("EVENT", "DISCONTINUITY\n");
+        assertThat(notices).singleElement().asString().contains("slides from now on");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one index holds the whole window, and must fit a small box",
+            withExceptions = AssertionError.class)
+    void anEventOfAnyLengthKeepsItsStart(@TempDir Path folder) throws Exception {
+        overfillAnEvent(folder);
+
+        assertThat(playlist("v.m3u8")).contains("\n0.ts");
+    }
+
+    private void overfillAnEvent(Path folder) throws Exception {
         String idle = IntStream.range(0, 249)
                 .mapToObj(n -> "#EXT-X-MEDIA:TYPE=SUBTITLES,URI=\"idle" + n + ".m3u8\"\n")
                 .collect(Collectors.joining());
@@ -423,11 +464,6 @@ class LiveAdsTest extends CdnStage {
                 stream.poll(cluster, 2000L * n);
             }
         }
-
-        assertThat(playlist("v.m3u8"))
-                .contains("MEDIA-SEQUENCE:100\n", "\n100.ts", "\n299.ts")
-                .doesNotContain("EVENT", "DISCONTINUITY\n");
-        assertThat(notices).singleElement().asString().contains("slides from now on");
     }
 
     /** A window whose every segment has a key. */

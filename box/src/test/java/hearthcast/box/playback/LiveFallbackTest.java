@@ -24,7 +24,7 @@ class LiveFallbackTest extends ChannelStage {
 
     @BeforeEach
     void cutOff(@TempDir Path scratch) throws Exception {
-        cdn = new Nginx(scratch, folder, "");
+        cdn = new Nginx(scratch, folder, "location = /moved/top.mpd { return 302 /a/top.mpd; }");
         encoder.segment(0, HIGH, LOW);
         start(encoder, "top.mpd", false);
         encode(1, HIGH, LOW);
@@ -70,6 +70,26 @@ class LiveFallbackTest extends ChannelStage {
         assertThat(cluster.get("tv/hearthcast-live/0/2/2.m4s?hearthcast-waited-ms=60000", VLC)
                         .statusCode())
                 .isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "</Period>|</Period><Period id='next'/>",
+                "id='p'|id='p' start='P0Y0M0DT0H0M0.000S'",
+                "(?s)2026-01-01T00:00:00Z(.*?)<Period|2025-12-31T23:59:00Z$1<Period id='gone' duration='PT1M'/><Period"
+            })
+    void itsPeriodsAreReadAsThePublisherReadsThem(String change) throws Exception {
+        rewrite(change.split("[|]", -1)[0], change.split("[|]", -1)[1]);
+
+        assertThat(location("hearthcast-live/0/2/2.m4s")).isEqualTo(atCdn("900-1.m4s"));
+    }
+
+    @Test
+    void itsSegmentsAreWhereItsMpdRedirects() throws Exception {
+        cluster.fallbacks.put(0, FallbackUrl.parse(cdn.url(cdn.own, "/moved/top.mpd")));
+
+        assertThat(location("hearthcast-live/0/2/2.m4s")).isEqualTo(cdn.url(cdn.own, "/a/900-1.m4s"));
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event has run for minutes when its publisher starts, and all of it comes to be played. */
 class LongPastTest extends ChannelStage {
@@ -50,6 +51,74 @@ class LongPastTest extends ChannelStage {
         assertThat(cluster.get("tv/s40.ts").statusCode()).isEqualTo(503);
         grow(5);
         assertThat(cluster.text("tv/s40.ts")).endsWith("s40.ts");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void segmentsThatOnlyAQueryTellsApartKeepUrisOfTheirOwn(boolean isReplaced, boolean standby) throws Exception {
+        chooseByQuery(-1);
+        beginToRead();
+        List<String> promised = uris();
+
+        assertThat(promised).hasSize(made).doesNotHaveDuplicates();
+        assertThat(cluster.get("tv/" + promised.get(40)).statusCode()).isEqualTo(503);
+        if (isReplaced) {
+            replacePublisher(standby);
+        }
+        grow(10);
+        assertThat(uris()).startsWith(promised.toArray(String[]::new));
+        for (int n = 0; n < promised.size(); n++) {
+            assertThat(cluster.text("tv/" + promised.get(n))).endsWith("n=" + n);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s.ts?n=$1&r=", "s$1.ts?r="})
+    void soDoThoseOfRungsThatOnlyAQueryTellsApart(String uri) throws Exception {
+        var named = cdn.script;
+        cdn.script = ask -> Cdn.ok(
+                switch (ask.name()) {
+                    case "v.m3u8" ->
+                        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2000\nb.m3u8\n";
+                    case "a.m3u8", "b.m3u8" ->
+                        named.apply(ask)
+                                .body()
+                                .replaceAll("s([0-9]+)\\.ts", uri + ask.name().charAt(0));
+                    default -> Cdn.media(ask.name() + ask.query());
+                });
+        replacePublisher(false);
+        pass(5 * STEP_MS);
+        List<String> promised = List.of(uris("a.m3u8").get(40), uris("b.m3u8").get(40));
+        grow(10);
+
+        assertThat(cluster.text("tv/" + promised.getFirst())).contains("40").endsWith("r=a");
+        assertThat(cluster.text("tv/" + promised.getLast())).contains("40").endsWith("r=b");
+    }
+
+    @Test
+    void soDoesAGapAmongThem() throws Exception {
+        made = 5;
+        chooseByQuery(7);
+        replacePublisher(false);
+        grow(8);
+
+        assertThat(text("v.m3u8")).contains("#EXT-X-GAP\n" + uris().get(7) + "\n");
+        assertThat(cluster.get("tv/" + uris().get(7)).statusCode()).isEqualTo(404);
+    }
+
+    private void chooseByQuery(int missing) {
+        var named = cdn.script;
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? Cdn.ok(named.apply(ask).body().replaceAll("s([0-9]+)\\.ts", "s.ts?n=$1"))
+                : ask.query().equals("n=" + missing) ? Cdn.status(404) : Cdn.ok(Cdn.media(ask.query()));
+    }
+
+    private List<String> uris() throws Exception {
+        return uris("v.m3u8");
+    }
+
+    private List<String> uris(String playlist) throws Exception {
+        return text(playlist).lines().filter(line -> !line.startsWith("#")).toList();
     }
 
     @Test
@@ -183,6 +252,56 @@ class LongPastTest extends ChannelStage {
         pass(SEGMENT_MS);
 
         assertThat(track(2)).containsValues("b 900 0", "b 900 39");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anMpdsRecordingHasWhatCameBeforeItsPublisher(boolean isRestarted) throws Exception {
+        LiveChannel channel = joinADeepMpd(1000);
+        if (isRestarted) {
+            running.clear();
+            channel = start(encoder, "top.mpd", false);
+            pass(SEGMENT_MS);
+        }
+
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+
+        assertThat(states).containsEntry(channel, State.ENDED);
+        assertThat(cluster.text("tv/top.mpd")).contains("\"static\"", "r=\"99\" t=\"0\"");
+        assertThat(cluster.text("tv/hearthcast-live/0/2/0.m4s")).isEqualTo("a 900 0");
+    }
+
+    @Test
+    void itIsNotSentAgainOnceThatHasLeftTheWindow() throws Exception {
+        joinADeepMpd(30);
+
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+
+        assertThat(cluster.current("tv").id()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "VLC stands still at a timeline that grows backwards",
+            withExceptions = AssertionError.class)
+    void aRunningMpdHasWhatCameBeforeItsPublisher() throws Exception {
+        joinADeepMpd(1000);
+
+        assertThat(timeline(2)).contains("0 s: a 900 0");
+    }
+
+    private LiveChannel joinADeepMpd(int depthS) throws IOException {
+        encoder.window = 100;
+        for (int n = 0; n < 100; n++) {
+            encoder.segment(n, HIGH, LOW);
+        }
+        encoder.write(
+                "top.mpd", Files.readString(encoder.folder.resolve("top.mpd")).replace("PT8S", "PT" + depthS + "S"));
+        LiveChannel channel = start(encoder, "top.mpd", false);
+        pass(5 * SEGMENT_MS);
+        return channel;
     }
 
     /** The MPD lists only the newest four. */

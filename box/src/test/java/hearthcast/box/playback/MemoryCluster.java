@@ -47,6 +47,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -68,6 +69,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile LongPredicate isLate = _ -> false;
 
     public volatile Refusal refusal = Refusal.NO_CAPACITY;
+    public volatile boolean areKeepersOutOfReach;
     public volatile Duration needs = Duration.ZERO;
     public volatile int rungsDown;
     public volatile int retryAfterMs = 500;
@@ -106,6 +108,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile int crashedUnder = -1;
 
     public volatile boolean isRestarting;
+    public volatile LongFunction<Duration> stillFor = _ -> Duration.ZERO;
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
     public volatile boolean isRevoked;
@@ -380,6 +383,18 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
         Long newest = stored.floorKey(SegmentKey.inRendition(rendition, Integer.MAX_VALUE));
         boolean any = newest != null && SegmentKey.rendition(newest) == rendition;
         return CompletableFuture.completedFuture(any ? SegmentKey.sequence(newest) : -1);
+    }
+
+    @Override
+    public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
+        return areKeepersOutOfReach
+                ? CompletableFuture.failedFuture(new RefusedException(Refusal.UNAVAILABLE, 0))
+                : SegmentFetcher.super.fetchNewest(from, deadline);
+    }
+
+    @Override
+    public CompletableFuture<Duration> newestFor(long segment) {
+        return CompletableFuture.completedFuture(stillFor.apply(segment));
     }
 
     @Override

@@ -11,9 +11,11 @@ import hearthcast.server.publish.Input;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source's error message is no segment, though it comes with status 200 and is no text. */
 class MessagesTest extends CdnStage {
@@ -35,6 +37,12 @@ class MessagesTest extends CdnStage {
         assertThatThrownBy(
                         () -> new Edition(new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access())))
                 .hasMessageContainingAll("503.ts", "error message");
+    }
+
+    @Test
+    @ExpectedToFail(value = "without the key, nothing tells it from a segment", withExceptions = AssertionError.class)
+    void soIsOneOfASizeThatASegmentCanHave() throws Exception {
+        oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(5).length, true);
     }
 
     @ParameterizedTest

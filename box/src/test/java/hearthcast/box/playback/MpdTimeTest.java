@@ -69,6 +69,21 @@ class MpdTimeTest extends CdnStage {
         assertThat(playlist("m.mpd")).contains("\"dynamic\"");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventThatOverrunsAgainAndAgainEndsWhereItLastSaid(boolean isClocked) throws Exception {
+        serve(() -> mpd(
+                "timeShiftBufferDepth='PT40S' minimumUpdatePeriod='PT2S' mediaPresentationDuration='PT%dS'"
+                        .formatted(1016 + 4 * Math.min(3, (nowMs - START_MS) / 6000)),
+                period("start='PT0S'", isClocked ? CLOCKED : timeline(490, Math.min(514, nowMs / 2000)))));
+
+        run(26);
+        assertThat(playlist("m.mpd")).contains("\"dynamic\"");
+        run(30);
+        assertThat(playlist("m.mpd")).contains("\"static\"");
+        assertThat(track(0)).endsWith("video 513");
+    }
+
     @Test
     void aSegmentIsThereThoughTheDepthIsZero() throws Exception {
         serve(() -> mpd("timeShiftBufferDepth='PT0S'", period("start='PT0S'", CLOCKED)));

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher is started under the name of a channel that has ended. */
 class RerunTest extends ChannelStage {
@@ -119,6 +120,97 @@ class RerunTest extends ChannelStage {
         assertThat(states.get(again)).isEqualTo(State.ENDED);
         assertThat(cluster.text("tv/900.m3u8")).contains("ENDLIST");
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRungThatDiedBeforeTheOthersRestartedIsNotTheNextEvent(boolean standby) throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 8; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        encoder.restart("b", 16);
+        for (int segment = 0; segment < 4; segment++) {
+            encode(segment, HIGH);
+        }
+        encoder.end(HIGH);
+        pass(UNTIL_ENDED_MS);
+        running.clear();
+
+        start(encoder, "top.m3u8", standby);
+        pass(3 * UNTIL_ENDED_MS);
+        assertThat(cluster.current("tv").id()).isZero();
+
+        encoder.restart("c", 100);
+        for (int segment = 0; segment < 5; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        assertThat(cluster.text("tv/300.m3u8")).contains("300-4.m4s").doesNotContain("DISCONTINUITY", "ENDLIST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void norIsAStandbysOwnEncoderThatDiedWithoutAnEnd(String manifest) throws Exception {
+        Title recording = record(manifest, 3);
+        ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
+        dead.ladder(HIGH, LOW);
+        dead.segment(0, HIGH, LOW);
+
+        LiveChannel again = start(dead, manifest, true);
+        pass(UNTIL_ENDED_MS);
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+
+        dead.segment(1, HIGH, LOW);
+        pass(UNTIL_ENDED_MS);
+        assertThat(states).containsEntry(again, State.PUBLISHING);
+    }
+
+    @Test
+    void aFinishedEventThatOnlyClosesAsTheLastDidIsNotPassedOverInSilence() throws Exception {
+        Title recording = record("top.m3u8", 3);
+        encoder.restart("b", 60);
+        for (int segment = 0; segment < 3; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        encoder.write("900-2.m4s", "a 900 2");
+        encoder.write("300-2.m4s", "a 300 2");
+        encoder.end(HIGH, LOW);
+
+        start(encoder, "top.m3u8", false);
+
+        assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("unpublish it first");
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it shares nothing with the recording, so it passes for the next event",
+            withExceptions = AssertionError.class)
+    void aPlainPublisherOnAnotherEncoderThatDiedLeavesTheRecordingAlone() throws Exception {
+        Title recording = record("top.m3u8", 3);
+        ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
+        dead.ladder(HIGH, LOW);
+        dead.segment(0, HIGH, LOW);
+
+        start(dead, "top.m3u8", false);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+    }
+
+    @Test
+    void aRecordingOffersNoRungThatDiedBeforeItsEnd() throws Exception {
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 10; segment++) {
+            encode(segment, segment < 5 ? new int[] {HIGH, LOW} : new int[] {LOW});
+        }
+        assertThat(text("top.m3u8")).contains("900.m3u8");
+
+        encoder.end(LOW);
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(text("top.m3u8")).contains("300.m3u8").doesNotContain("900");
+        assertThat(text("900.m3u8")).contains("ENDLIST");
     }
 
     @Test

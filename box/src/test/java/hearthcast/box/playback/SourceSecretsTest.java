@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static hearthcast.server.source.Cdn.media;
 import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No token of the publisher's, and no key that it guards, reaches a home unless the operator says so. */
 class SourceSecretsTest extends PackageStage {
@@ -431,6 +433,30 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
+    void norDoesALongOneWithoutWhichTheSourceHidesItsFiles() throws Exception {
+        publishBehind404("k7Qw2ZxP9mVb4TnR");
+
+        assertThat(whatHomesGet()).contains("ad-french").doesNotContain("k7Qw2ZxP9mVb4TnR");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like an id that chooses the file", withExceptions = AssertionError.class)
+    void norDoesAShortOneWithoutWhichTheSourceHidesItsFiles() throws Exception {
+        publishBehind404("sesame");
+
+        assertThat(whatHomesGet()).doesNotContain("sesame");
+    }
+
+    private void publishBehind404(String token) throws Exception {
+        serve(playlist(
+                "#EXT-X-DATERANGE:ID=\"ad-" + token + "\"\n#EXT-X-DATERANGE:ID=\"ad-french\"\n",
+                "a.ts?lang=french&s=" + token));
+        var open = cdn.script;
+        cdn.script = ask -> ask.name().equals("v.m3u8") || ask.query().contains(token) ? open.apply(ask) : status(404);
+        publish(new Edition(input("/v.m3u8")));
+    }
+
+    @Test
     void aHarmlessValueIsNoCredentialThoughASignatureCoversIt() throws Exception {
         String query = "lang=french&s=0123456789abcdef";
         serve(playlist("#EXT-X-DATERANGE:ID=\"ad-french\"\n", "a.ts"));
@@ -468,6 +494,33 @@ class SourceSecretsTest extends PackageStage {
                 .isInstanceOf(BadInput.class)
                 .hasMessageContainingAll(name, "repeats a credential")
                 .hasMessageNotContaining(token);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<tt><div image=\"1.png?token=opensesame\"/></tt>",
+                "\0\0\0(vttc\0\0\0 payl1.png?token=opensesame"
+            })
+    void soAreSubtitlesInMp4(String sample) {
+        String boxes = "\0\0\0\bmoof\0\0\0" + (char) (8 + sample.length()) + "mdat" + sample;
+        cdn.script = ask -> ok(ask.name().equals("v.m3u8") ? playlist("", "s.m4s") : boxes);
+
+        assertThatThrownBy(() -> publish(new Edition(input("/v.m3u8?token=opensesame"))))
+                .hasMessageContainingAll("s.m4s", "repeats a credential");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, opensesame", "ab, opensesame", "abc, opensesame", "a, open%2Bsesame%3D"})
+    void soIsAPlayReadyHeader(String path, String token) {
+        String header = "<WRMHEADER><LA_URL>https://drm.example/" + path + "?token=" + token + "</LA_URL></WRMHEADER>";
+        serve(playlist(
+                "#EXT-X-KEY:METHOD=SAMPLE-AES,KEYFORMAT=\"com.microsoft.playready\",URI=\"data:text/plain;charset=UTF-16;base64,"
+                        + Base64.getEncoder().encodeToString(header.getBytes(UTF_16LE)) + "\"\n",
+                "a.ts"));
+
+        assertThatThrownBy(() -> publish(new Edition(input("/v.m3u8?token=" + token))))
+                .hasMessageContaining("repeats a credential");
     }
 
     @Test

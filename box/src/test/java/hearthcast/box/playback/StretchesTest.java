@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The library gives each segment of a rendition the initialisation that its manifest names for it. */
 class StretchesTest extends PackageStage {
@@ -153,9 +154,27 @@ class StretchesTest extends PackageStage {
     }
 
     @Test
-    void anEarlierTitleThatIsMisreadGetsANewEdition() throws Exception {
+    void anEarlierTitleWithNoStoredOrderPlaysAsItsPlaylistDoes() throws Exception {
         Title title = publish(new Edition(write("v.m3u8", playlist(map("A"), "1.mp4", map("B") + "1.mp4"))));
         age(title, Map.of());
+
+        assertThat(stretches(title, 2)).containsExactly("A1", "B1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the library cannot list an MPD's segments", withExceptions = AssertionError.class)
+    void anEarlierTitleWithNoStoredOrderPlaysAsItsMpdDoes() throws Exception {
+        String template = "<SegmentTemplate duration='2' initialization='%s.mp4' media='$Number$.mp4'/>";
+        Title title = publishPeriods(template.formatted("A"), template.formatted("B"));
+        age(title, Map.of());
+
+        assertThat(stretches(title, 2)).containsExactly("A1", "B1");
+    }
+
+    @Test
+    void anEarlierTitleThatIsMisreadGetsANewEdition() throws Exception {
+        Title title = publish(new Edition(write("v.m3u8", playlist(map("A"), "1.mp4", map("B") + "1.mp4"))));
+        age(title, Map.of("hearthcast-order//2", "# 2 0\n"));
         assertThat(stretches(title, 2)).containsExactly("A1");
 
         assertThat(stretches(publish(new Edition(folder.resolve("v.m3u8"))), 2)).containsExactly("A1", "B1");

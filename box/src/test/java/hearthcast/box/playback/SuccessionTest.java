@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Players get what the encoder made, once and in step, however its playlists reach whichever publisher. */
 class SuccessionTest extends ChannelStage {
@@ -116,6 +117,24 @@ class SuccessionTest extends ChannelStage {
         assertThat(played.values())
                 .containsExactlyElementsOf(
                         IntStream.range(0, 20).mapToObj(n -> "s" + n).toList());
+    }
+
+    @Test
+    @ExpectedToFail(value = "no playlist that the publisher gets names it", withExceptions = AssertionError.class)
+    void aRunsLastSegmentIsPlayedThoughEveryLookMeetsAMirrorThatLags() throws Exception {
+        cdn.script = ask -> Cdn.ok(
+                ask.name().endsWith(".ts")
+                        ? Cdn.media(ask.name().replace(".ts", ""))
+                        : playlist(0, newest < 6 ? 0 : 6, newest == 5 ? 4 : newest, n -> "s" + n));
+        replacePublisher(
+                new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS), false);
+        NavigableMap<Long, String> played = new TreeMap<>();
+        for (int n = 0; n < 9; n++) {
+            newest = n;
+            play(played);
+        }
+
+        assertThat(played.values()).contains("s5");
     }
 
     @Test

@@ -100,6 +100,8 @@ class TemplatesTest extends PackageStage {
     @CsvSource({
         "0:0123 2:0123 4:0123, film",
         "0:base 2:whole 4:whole, film",
+        "0:0123 2:0123 3:0123, filmfilm", // The last goes back by a second.
+        "0:base 2:whole 3:whole, filmfilm",
         "0:whole 2:whole, film",
         "0:0123 0:0123, filmfilm",
         "0:base 0:whole, filmfilm",

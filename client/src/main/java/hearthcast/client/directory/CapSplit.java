@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  * @param seats by index, the one place from which each origin's share may be used, once an origin has claimed it
  * @param needs by address, what each scheduler has asked for beyond its usual share
  * @param surpluses the loosest {@linkplain LeaseTerms#forSurplus terms for a surplus} of each origin that last pledged among an even number
+ * @param leavers by address, what is held for each scheduler that was removed or moved, and may not know
  * @param termsVersion see {@link CapTable}
  */
 public record CapSplit(
@@ -57,8 +58,12 @@ public record CapSplit(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<Integer, LeaseTerms> surpluses,
 
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Share> leavers,
+
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long termsVersion) {
-    public static final CapSplit NONE = new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
+    public static final CapSplit NONE =
+            new CapSplit(0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), 0);
 
     /** Under any cap, even 0, a scheduler may send about two heads a second. Otherwise no revocation would reach a home. */
     public static final long LEAST_OF_SCHEDULER = 4_000;
@@ -127,6 +132,7 @@ public record CapSplit(
         tenures.values().removeIf(Tenure.FIXED::equals);
         tenures = Collections.unmodifiableMap(tenures);
         seats = Map.copyOf(seats);
+        leavers = Collections.unmodifiableMap(new TreeMap<>(leavers));
         needs = new TreeMap<>(needs);
         needs.keySet().retainAll(directory.keySet());
         needs.values().removeIf(more -> more <= 0);
@@ -187,7 +193,7 @@ public record CapSplit(
         return change(capBytesPerS, origins, directory.keySet(), version);
     }
 
-    /** The same among these servers. A scheduler that has left loses its share at once, since it may never confirm. */
+    /** The same among these servers. What any other scheduler held stays held, until it {@link #hasLeft}. */
     public CapSplit change(long capBytesPerS, ClusterSpec spec, long version) {
         return change(capBytesPerS, origins(spec), directory.isEmpty() ? Set.of() : suppliers(spec), version);
     }
@@ -230,6 +236,18 @@ public record CapSplit(
     /** Notes the address from which an origin can still confirm, once a {@link #change} has retired it. */
     public CapSplit retiredAt(int origin, String address) {
         return with(origin, tenure -> tenure.retiredAt(address));
+    }
+
+    /** A scheduler has stored a version without itself, or has stopped. */
+    public CapSplit hasLeft(String scheduler, long storedVersion, long version) {
+        Map<String, Share> left = new HashMap<>(leavers);
+        Share share = left.remove(scheduler);
+        return share == null || storedVersion < share.loweredInVersion
+                ? this
+                : new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, surpluses, left, termsVersion)
+                        .onNewTerms(version)
+                        .lowered(version)
+                        .raised();
     }
 
     /** The operator's word that no retired origin runs. */
@@ -305,7 +323,9 @@ public record CapSplit(
                 .alsoHeld(other.directory.getOrDefault(key, Share.none(version)), version));
         Map<Integer, Tenure> either = new HashMap<>(tenures);
         other.tenures.forEach((origin, tenure) -> either.merge(origin, tenure, Tenure::or));
-        return new CapSplit(bytesPerS, origins, suppliers, either, seats, needs, surpluses, version)
+        Map<String, Share> left = new HashMap<>(other.leavers);
+        left.putAll(leavers);
+        return new CapSplit(bytesPerS, origins, suppliers, either, seats, needs, surpluses, left, version)
                 .withOtherGrantors(version);
     }
 
@@ -334,7 +354,8 @@ public record CapSplit(
         boolean mayHaveMore = neededBytesPerS > 0 && seats.keySet().containsAll(origins);
         Map<String, Long> next = new HashMap<>(needs);
         next.put(scheduler, mayHaveMore ? neededBytesPerS - usual(scheduler) : 0);
-        CapSplit needy = new CapSplit(bytesPerS, shares, directory, tenures, seats, next, surpluses, termsVersion);
+        CapSplit needy =
+                new CapSplit(bytesPerS, shares, directory, tenures, seats, next, surpluses, leavers, termsVersion);
         return needy.equals(this)
                 ? this
                 : needy.onNewTerms(version).lowered(version).raised();
@@ -394,7 +415,7 @@ public record CapSplit(
         LeaseTerms terms = terms().forSurplus();
         Map<Integer, LeaseTerms> next = new HashMap<>(surpluses);
         next.compute(origin, (_, _) -> seats.containsKey(origin) && !terms.equals(terms()) ? terms : null);
-        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, next, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, next, leavers, termsVersion);
     }
 
     private boolean takesShare(int origin) {
@@ -417,32 +438,32 @@ public record CapSplit(
         LeaseTerms terms = terms();
         Map<Integer, LeaseTerms> loosest = new HashMap<>(surpluses);
         loosest.replaceAll((_, was) -> was.orForSurplus(terms.forSurplus()));
-        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, loosest, version)
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, loosest, leavers, version)
                 .withEach(tenure -> tenure.terms().equals(LeaseTerms.NONE)
                         ? tenure
                         : tenure.pledged(tenure.terms().or(terms), tenure.pledgedInVersion()));
     }
 
     private CapSplit with(List<Share> origins, Map<String, Share> suppliers) {
-        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, needs, surpluses, termsVersion);
+        return new CapSplit(bytesPerS, origins, suppliers, tenures, seats, needs, surpluses, leavers, termsVersion);
     }
 
     private CapSplit with(int origin, UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.put(origin, change.apply(tenure(origin)));
-        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, surpluses, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, surpluses, leavers, termsVersion);
     }
 
     private CapSplit withSeat(int origin, String seat) {
         Map<Integer, String> next = new HashMap<>(seats);
         next.compute(origin, (_, _) -> seat.isEmpty() ? null : seat);
-        return new CapSplit(bytesPerS, shares, directory, tenures, next, needs, surpluses, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, tenures, next, needs, surpluses, leavers, termsVersion);
     }
 
     private CapSplit withEach(UnaryOperator<Tenure> change) {
         Map<Integer, Tenure> next = new HashMap<>(tenures);
         next.replaceAll((_, tenure) -> change.apply(tenure));
-        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, surpluses, termsVersion);
+        return new CapSplit(bytesPerS, shares, directory, next, seats, needs, surpluses, leavers, termsVersion);
     }
 
     private static List<Integer> origins(ClusterSpec spec) {
@@ -463,9 +484,16 @@ public record CapSplit(
         ofOrigins.addAll(
                 Collections.nCopies(Math.max(0, Collections.max(origins) + 1 - shares.size()), Share.none(version)));
         Map<String, Share> ofSuppliers = new HashMap<>();
-        suppliers.forEach(key -> ofSuppliers.put(key, directory.getOrDefault(key, Share.none(version))));
-        CapSplit next =
-                new CapSplit(capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, surpluses, termsVersion);
+        suppliers.forEach(key ->
+                ofSuppliers.put(key, directory.getOrDefault(key, leavers.getOrDefault(key, Share.none(version)))));
+        Map<String, Share> left = new HashMap<>(leavers);
+        // Origins of 0.5.0 claim no seats. That release's log must replay as it ran.
+        if (!seats.isEmpty()) {
+            directory.forEach((key, share) -> left.put(key, new Share(0, share.held, version)));
+        }
+        left.entrySet().removeIf(each -> suppliers.contains(each.getKey()) || each.getValue().held == 0);
+        CapSplit next = new CapSplit(
+                capBytesPerS, ofOrigins, ofSuppliers, tenures, seats, needs, surpluses, left, termsVersion);
         for (int origin = 0; origin < ofOrigins.size(); origin++) {
             if (origins.contains(origin) && tenure(origin).retired()) {
                 // The retired process may still run, and grant leases in this index's name.
@@ -519,7 +547,7 @@ public record CapSplit(
     }
 
     private long directoryTarget() {
-        return directory.keySet().stream().mapToLong(this::target).sum();
+        return directory.keySet().stream().mapToLong(this::target).sum() + held(leavers.values());
     }
 
     private long target(String supplier) {

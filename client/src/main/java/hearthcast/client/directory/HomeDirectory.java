@@ -519,6 +519,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         synchronized (reporting) {
             if (hasPolled) {
                 revocation.review(current.id(), listing(), client, source);
+                played.repeatAll(client, current, Thread::startVirtualThread);
             }
             return !(hasPolled || played.hasNews()) || played.tell(client, source, current, listing());
         }

@@ -22,6 +22,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,10 +69,12 @@ public final class Played {
         }
     }
 
-    /** The editions are replaced ones that were played from the home's own cache. */
+    /** A repeat has an age, and the same number, which is 0 from homes before 0.6.0. The editions are replaced ones that were played from the home's own cache. */
     public record Report(
             long home,
             int epoch,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Long number,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Long ageMs,
             Map<Count, Long> counts,
             List<Integer> editions,
 
@@ -93,8 +98,17 @@ public final class Played {
 
     private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
 
+    private final AtomicLongArray reported = new AtomicLongArray(Count.values().length);
+    private final HeardReports heard = new HeardReports(System.nanoTime());
+
+    /** A report that timed out. Its scheduler may have counted it, or may yet, so only that one is sent it again. */
+    private record Unanswered(Report report, long sentNs) {}
+
+    private final Map<URI, Unanswered> unanswered = new ConcurrentHashMap<>();
+    private final AtomicBoolean isRepeating = new AtomicBoolean();
+
     /** The polling thread's own. */
-    private final long[] reported = new long[Count.values().length];
+    private long number = ThreadLocalRandom.current().nextLong(1, 1L << 52);
 
     /** The latest that this home was given, if any. The polling thread's own. */
     private List<Tally> tallies = List.of();
@@ -132,37 +146,90 @@ public final class Played {
     }
 
     boolean hasNews() {
-        return IntStream.range(0, reported.length).anyMatch(count -> totals.get(count) != reported[count]);
+        return IntStream.range(0, reported.length()).anyMatch(count -> totals.get(count) != reported.get(count));
     }
 
     /** What does not arrive goes into the next report. Returns false if the scheduler has failed. */
     boolean tell(AdminClient client, URI scheduler, Credentials me, Excerpt listing) {
+        if (!repeat(client, scheduler, me)) {
+            return false;
+        }
         Map<Count, Long> news = new EnumMap<>(Count.class);
         for (Count count : Count.values()) {
-            news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported[count.ordinal()]));
+            news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported.get(count.ordinal())));
         }
         editions.removeIf(id -> !listing.isReplaced(id));
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
-        boolean isHeard = true;
-        if (!inUse.isEmpty() || news.values().stream().anyMatch(amount -> amount > 0) || hasMovedTo(scheduler)) {
-            byte[] body = Json.MAPPER.writeValueAsBytes(new Report(me.id(), me.epoch(), news, inUse, tallies));
-            try {
-                byte[] tally = client.withTimeout(TIMEOUT)
-                        .send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
-                tallies = tally.length == 0 || !hasNews()
-                        ? List.of()
-                        : List.of(Json.MAPPER.readValue(tally, Tally.class));
-                toldLast = scheduler;
-                inUse.forEach(editions::remove);
-            } catch (HttpTimeoutException late) {
-                // A paused scheduler still counts it, and savings are better understated than counted twice.
-                isHeard = false;
-            } catch (IOException | BadInput unheard) {
-                return false;
-            }
-            news.forEach((count, amount) -> reported[count.ordinal()] += amount);
+        if (inUse.isEmpty() && news.values().stream().noneMatch(amount -> amount > 0) && !hasMovedTo(scheduler)) {
+            return true;
         }
-        return isHeard;
+        Report report = new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies);
+        long sentNs = System.nanoTime();
+        try {
+            byte[] tally = send(client, scheduler, me, report);
+            tallies = tally.length == 0 || !hasNews() ? List.of() : List.of(Json.MAPPER.readValue(tally, Tally.class));
+            toldLast = scheduler;
+            inUse.forEach(editions::remove);
+            addReported(report);
+            return true;
+        } catch (HttpTimeoutException late) {
+            addReported(report);
+            unanswered.put(scheduler, new Unanswered(report, sentNs));
+            return false;
+        } catch (IOException | BadInput unheard) {
+            return false;
+        }
+    }
+
+    /** Tries the schedulers that have left a report unanswered, on the executor, since each may be silent still. */
+    void repeatAll(AdminClient client, Credentials me, Executor executor) {
+        if (!unanswered.isEmpty() && isRepeating.compareAndSet(false, true)) {
+            executor.execute(() -> {
+                try {
+                    unanswered.keySet().forEach(scheduler -> repeat(client, scheduler, me));
+                } finally {
+                    isRepeating.set(false);
+                }
+            });
+        }
+    }
+
+    /** Returns whether nothing is in doubt at this scheduler any more. */
+    private boolean repeat(AdminClient client, URI scheduler, Credentials me) {
+        Unanswered old = unanswered.get(scheduler);
+        if (old == null) {
+            return true;
+        }
+        long ageMs = Duration.ofNanos(System.nanoTime() - old.sentNs).toMillis();
+        try {
+            if (ageMs < HeardReports.KEPT.toMillis()) {
+                send(
+                        client,
+                        scheduler,
+                        me,
+                        new Report(
+                                me.id(),
+                                me.epoch(),
+                                old.report.number,
+                                ageMs,
+                                old.report.counts,
+                                List.of(),
+                                List.of()));
+            }
+        } catch (IOException | BadInput failure) {
+            return false;
+        }
+        unanswered.remove(scheduler, old);
+        return true;
+    }
+
+    private static byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(report);
+        return client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
+    }
+
+    private void addReported(Report report) {
+        report.counts.forEach((count, amount) -> reported.addAndGet(count.ordinal(), amount));
     }
 
     /** The last scheduler may have died, and its tally should not wait for this home to play again. */
@@ -184,7 +251,9 @@ public final class Played {
                 || report.counts.values().stream().anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
             throw new BadInput("this is no report from an enrolled home");
         }
-        report.counts.forEach(this::add);
+        if (heard.isNew(report.home, report.number, report.ageMs, System.nanoTime())) {
+            report.counts.forEach(this::add);
+        }
         return report.editions.stream().filter(Objects::nonNull).toList();
     }
 

@@ -79,9 +79,17 @@ public record ServerSettings(
         return unconfirmed(_ -> true).toList();
     }
 
-    /** For people: the origins whose shares of the cap have moved, or should. */
+    /** For people: what is held for schedulers that are no longer listed. */
+    public List<String> leaverNotes() {
+        return cap.leavers().entrySet().stream()
+                .map(left -> Mbps.format(left.getValue().held()) + " Mbps is held for the scheduler that was at "
+                        + left.getKey() + "; once it has stopped there, run `apply --stopped`")
+                .toList();
+    }
+
+    /** For people: the shares of the cap that have moved, or should. */
     public List<String> shareNotes() {
-        List<String> notes = new ArrayList<>();
+        List<String> notes = new ArrayList<>(leaverNotes());
         cap.tenures().forEach((origin, tenure) -> {
             long held = cap.shares().get(origin).held();
             String standing = "origin-" + origin + (tenure.retired() ? " is retired" : " is silent or standing back");

@@ -12,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -37,6 +39,8 @@ final class EarlierOrders {
         }
     }
 
+    private record Listed(Place segment, Place map) {}
+
     /** What one manifest says. */
     @FunctionalInterface
     private interface Manifest {
@@ -55,11 +59,11 @@ final class EarlierOrders {
 
     private EarlierOrders() {}
 
-    /** @param own the track's segments, which are its order unless the index has another among its texts */
+    /** @param own the track's segments, each once */
     static List<StatedStretch> of(TitleIndex index, int track, List<Segment> own) throws IOException {
         String text = index.playlists().get(TitleIndex.EARLIER_ORDERS + track);
         List<Segment> order = text == null
-                ? own
+                ? asListed(index, own)
                 : text.lines()
                         .map(line -> line.split(" ", -1))
                         .map(words -> new Segment(Integer.parseInt(words[1]), Integer.parseInt(words[2])))
@@ -92,6 +96,27 @@ final class EarlierOrders {
         return stretches;
     }
 
+    /** A playlist may repeat a segment, or share one with another. They stay as they are unless the playlists that have them all agree. */
+    private static List<Segment> asListed(TitleIndex index, List<Segment> own) {
+        List<List<Segment>> orders = index.playlists().entrySet().stream()
+                .filter(text ->
+                        !TitleIndex.isMpd(text.getValue()) && !text.getValue().contains("#EXT-X-I-FRAMES-ONLY"))
+                .map(text -> listings(text.getKey(), text.getValue()).stream()
+                        .flatMap(one -> segmentsIn(one.segment, index))
+                        .toList())
+                .filter(order -> !own.isEmpty() && Set.copyOf(order).containsAll(own))
+                .distinct()
+                .toList();
+        return orders.size() == 1 ? orders.getFirst() : own;
+    }
+
+    private static Stream<Segment> segmentsIn(Place place, TitleIndex index) {
+        return index.files().getOrDefault(place.file, List.of()).stream()
+                .filter(piece -> piece.inline() == null && piece.track() >= TrackLayout.FIRST_MEDIA_TRACK)
+                .filter(piece -> piece.offset() >= place.from && piece.end() <= place.to)
+                .map(Segment::of);
+    }
+
     /** The first that names the most of them. Another rendition's may name some, such as a logo. */
     private static Manifest manifestOf(TitleIndex index, List<Place> segments) throws IOException {
         Manifest best = (_, _) -> null;
@@ -117,6 +142,20 @@ final class EarlierOrders {
     private static Manifest readPlaylist(String path, String text) {
         Map<String, List<Place>> ofFiles = new HashMap<>();
         Map<String, List<Place>> ofRanges = new HashMap<>();
+        for (Listed one : listings(path, text)) {
+            boolean isRanged = one.segment.to != Long.MAX_VALUE;
+            (isRanged ? ofRanges : ofFiles)
+                    .computeIfAbsent(
+                            (isRanged ? one.segment.from + " " : "") + one.segment.file, _ -> new ArrayList<>())
+                    .add(one.map);
+        }
+        return (segment, nth) -> inTurn(
+                ofRanges.getOrDefault(segment.from + " " + segment.file, ofFiles.getOrDefault(segment.file, List.of())),
+                nth);
+    }
+
+    private static List<Listed> listings(String path, String text) {
+        List<Listed> all = new ArrayList<>();
         Place map = Place.NONE;
         Place range = Place.NONE;
         boolean isRanged = false;
@@ -129,19 +168,12 @@ final class EarlierOrders {
                 range = byteRange("", line.value(), range.to);
                 isRanged = true;
             } else if (uri != null && line.isUri()) {
-                if (isRanged) {
-                    ofRanges.computeIfAbsent(range.from + " " + resolve(path, uri), _ -> new ArrayList<>())
-                            .add(map);
-                } else {
-                    ofFiles.computeIfAbsent(resolve(path, uri), _ -> new ArrayList<>())
-                            .add(map);
-                }
+                String file = resolve(path, uri);
+                all.add(new Listed(isRanged ? new Place(file, range.from, range.to) : Place.startOf(file), map));
                 isRanged = false;
             }
         }
-        return (segment, nth) -> inTurn(
-                ofRanges.getOrDefault(segment.from + " " + segment.file, ofFiles.getOrDefault(segment.file, List.of())),
-                nth);
+        return all;
     }
 
     private static @Nullable Place inTurn(List<Place> listed, int nth) {

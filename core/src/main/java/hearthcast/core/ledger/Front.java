@@ -16,12 +16,14 @@ import hearthcast.protocol.message.SubmitDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Outbound;
+import hearthcast.protocol.wire.ServerLink;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -319,7 +321,7 @@ public final class Front implements Node {
             if (undecided != null) {
                 turnAway(batch, undecided);
             } else if (mac.useHomeKey(keyring, batch.epoch(), batch.box())) {
-                outbound.send(env, batch.from(), settled, batch.box(), batch.epoch(), mac);
+                answer(batch, settled);
                 counters.increment(FrontCounter.SETTLED);
                 counters.add(FrontCounter.SETTLE_US, env.nowUs() - batch.arrivedUs());
             }
@@ -332,7 +334,7 @@ public final class Front implements Node {
                     .batch(request.id())
                     .term(TermIds.isBlind(term) ? Math.max(term, TermIds.blindAt(env.wallMs())) : term);
             if (mac.useHomeKey(keyring, request.epoch(), request.box())) {
-                outbound.send(env, request.from(), recalled, request.box(), request.epoch(), mac);
+                answer(request, recalled);
                 counters.increment(FrontCounter.RECALLED);
             }
         }
@@ -362,7 +364,12 @@ public final class Front implements Node {
                     .batch(batch.id())
                     .leader((byte) log.leader())
                     .retryMs(RETRY_MS);
-            outbound.send(env, batch.from(), redirect, batch.box(), batch.epoch(), mac);
+            answer(batch, redirect);
         }
+    }
+
+    private void answer(Waiting.Batch batch, MessageEncoderFlyweight message) {
+        outbound.send(env, batch.from(), message, batch.box(), batch.epoch(), mac);
+        counters.add(FrontCounter.SENT_BYTES, ServerLink.wireBytes(message));
     }
 }

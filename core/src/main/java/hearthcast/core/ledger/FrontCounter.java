@@ -24,5 +24,6 @@ public enum FrontCounter {
     /** Receipts acknowledged again without being credited again. */
     RECEIPTS_REPEATED,
     RECEIPTS_REJECTED,
-    RECEIPTS_EXPIRED
+    RECEIPTS_EXPIRED,
+    SENT_BYTES
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells shards the newest segment of each live rendition that an origin keeps. In a large cluster it tells only two in each
@@ -44,7 +45,9 @@ final class Announcer {
         void send(long shard, MessageEncoderFlyweight message);
     }
 
-    private record Edge(long segment, long publishedUs) {}
+    /** @param edition null if the catalogue did not have it yet */
+    private record Edge(
+            long segment, long publishedUs, @Nullable Title edition) {}
 
     private record Listener(boolean isHeralded, boolean canHerald, long heardUs) {}
 
@@ -75,7 +78,9 @@ final class Announcer {
         untold.put(
                 rendition,
                 edges.merge(
-                        rendition, new Edge(segment, nowUs), (old, next) -> next.segment > old.segment ? next : old));
+                        rendition,
+                        new Edge(segment, nowUs, titleOf(segment)),
+                        (old, next) -> next.segment > old.segment || isOfOther(old, next.edition) ? next : old));
         tellNews(nowUs);
     }
 
@@ -121,8 +126,17 @@ final class Announcer {
 
     /** A title that is not in the catalogue may only not have reached this origin yet, so it is kept for a while. */
     private boolean isOver(Edge edge, long nowUs) {
-        Title title = directory.catalog().title(SegmentKey.title(edge.segment));
-        return title == null ? nowUs - edge.publishedUs > UNLISTED_US : !title.live();
+        Title title = titleOf(edge.segment);
+        return title == null ? nowUs - edge.publishedUs > UNLISTED_US : !title.live() || isOfOther(edge, title);
+    }
+
+    /** A restore of control may give an id to another edition. */
+    private static boolean isOfOther(Edge edge, @Nullable Title listed) {
+        return edge.edition != null && listed != null && !listed.isSameEdition(edge.edition);
+    }
+
+    private @Nullable Title titleOf(long segment) {
+        return directory.catalog().title(SegmentKey.title(segment));
     }
 
     private void tell(List<Edge> news, long nowUs) {

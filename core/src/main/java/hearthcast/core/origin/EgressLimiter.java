@@ -39,6 +39,11 @@ public final class EgressLimiter {
         bucket = new TokenBucket(nowUs);
     }
 
+    /** Starts again, on whichever clock this is. */
+    public void empty(long nowUs) {
+        bucket.empty(nowUs);
+    }
+
     public void setCap(long bytesPerS, long nowUs) {
         fill(nowUs);
         capBytesPerS = bytesPerS;

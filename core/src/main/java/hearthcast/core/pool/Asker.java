@@ -142,6 +142,12 @@ public final class Asker {
         return edge == null || edge.isOverdue(link.nowUs());
     }
 
+    /** For how long at least a live segment has been its rendition's newest, or 0. No calendar comes into it. */
+    public long newestForUs(long segment) {
+        Edge edge = edges.get(listed(SegmentKey.rendition(segment)));
+        return edge == null ? 0 : edge.ageUs(SegmentKey.sequence(segment), link.nowUs());
+    }
+
     /** This segment of a live rendition has existed for so long at least. */
     public void onPublished(int rendition, int sequence, long ageUs) {
         if (sequence > liveEdge(rendition)) {

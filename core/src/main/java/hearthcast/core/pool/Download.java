@@ -55,6 +55,11 @@ public abstract class Download {
     /** In a jam each source is dear, so one is given all of a lowest rung that it can send in this share of the time left. */
     private static final double JAM_SPAN_SHARE = 0.5;
 
+    /** An origin with a small share is given what it can send in this share of the time left, and at least so many chunks. */
+    private static final double ORIGIN_SPAN_SHARE = 0.7;
+
+    private static final int LEAST_AT_ORIGIN = Chunks.COUNT / 8;
+
     public final Pool pool;
     public final int rung;
     public final int sequence;
@@ -316,14 +321,14 @@ public abstract class Download {
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(free, nowUs);
             int unasked = free & ~chunksAtOrigin();
-            if (unasked != 0
-                    && mayTryOrigin(nowUs)
-                    && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
-                    && dialOrigin(unasked, nowUs)) {
+            int asked = unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
+                    ? dialOrigin(unasked, nowUs)
+                    : 0;
+            if (asked != 0) {
                 if (box != null && pressed) {
                     originRestsUntilUs = nowUs + 1;
                 } else {
-                    free &= ~Chunks.head(unasked, Chunks.COUNT);
+                    free &= ~asked;
                 }
             } else if (box != null) {
                 double spanS = Math.max(
@@ -517,6 +522,8 @@ public abstract class Download {
             }
             if (!busy) {
                 onOriginFailed(used, nowUs);
+            } else if (looksForRoom(used)) {
+                originRestsUntilUs = nowUs;
             }
         }
     }
@@ -702,19 +709,30 @@ public abstract class Download {
         return nowUs >= originRestsUntilUs && ranges.size() < 2 * MOST_SOURCES;
     }
 
-    private boolean dialOrigin(int free, long nowUs) {
+    /** Returns the chunks that it has asked for. What a small share cannot send in time is left for the next origin. */
+    private int dialOrigin(int free, long nowUs) {
         Origins.Access access = home.origins.access();
         if (access == null) {
             if (!pool.isNew()) {
                 pool.onShort(rung);
             }
-            return false;
+            return 0;
         }
         int chunks = Chunks.head(free, Chunks.COUNT);
+        double inTime = home.origins.bytesPerS(access) * ORIGIN_SPAN_SHARE * leftUs(nowUs) / 1e6 / chunkBytes;
+        int part = Chunks.head(free, Math.clamp((long) inTime, LEAST_AT_ORIGIN, Chunks.COUNT));
+        if (part != chunks && rank(nowUs).isAbove(Rank.COPY) && looksForRoom(access)) {
+            chunks = part;
+        }
         Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs));
         dials++;
         ranges.add(new Range(home, this, null, access, ticket, chunks));
-        return true;
+        return chunks;
+    }
+
+    /** Returns whether it has turned to an origin that may have some. A throng fills all alike, and what one lacks others may too. */
+    private boolean looksForRoom(Origins.Access full) {
+        return !pool.isThronged() && lacking.isEmpty() && home.origins.onFull(full);
     }
 
     private void close(Range range) {

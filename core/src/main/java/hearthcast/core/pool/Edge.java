@@ -10,6 +10,9 @@ public final class Edge {
     /** Beyond a quarter of a period, for an encoder that is uneven, this allows for relays that are. */
     private static final long SLACK_US = 300_000;
 
+    /** No channel gets this far, and counting on from a higher one could overflow. */
+    private static final int HIGHEST = Integer.MAX_VALUE - (1 << 20);
+
     private final long periodUs;
     private int sequence = -1;
     private long publishedUs;
@@ -33,6 +36,11 @@ public final class Edge {
         return sequence < 0 ? Times.LONG_AGO : publishedUs + (other - sequence) * periodUs;
     }
 
+    /** For how long this segment has been the newest, or 0 if it is not. */
+    long ageUs(int newest, long nowUs) {
+        return newest == sequence ? Math.max(0, nowUs - publishedUs) : 0;
+    }
+
     /** Whether a later segment should have come by now. */
     boolean isOverdue(long nowUs) {
         return nowUs - publishedUs(sequence) >= overdueAfterUs(periodUs);
@@ -40,7 +48,7 @@ public final class Edge {
 
     /** A server says so. */
     public void onPublished(int newest, long atUs) {
-        if (newest >= Math.max(0, sequence)) {
+        if (newest >= Math.max(0, sequence) && newest <= HIGHEST) {
             sequence = newest;
             publishedUs = atUs;
         }

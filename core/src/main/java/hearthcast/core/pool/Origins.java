@@ -60,6 +60,7 @@ public final class Origins {
     /** The origin that shards have last meant by each place. */
     private final Map<Integer, Long> places = new TreeMap<>();
 
+    private final Choices choices = new Choices();
     private final Map<Long, Access> passes = new TreeMap<>();
     private @Nullable Access access;
     private long missing = -1;
@@ -92,6 +93,18 @@ public final class Origins {
     /** Whether by then no origin had served for longer than a restart takes, as far as a shard can tell. */
     public boolean wereGoneAt(long atUs) {
         return unheardSinceUs < atUs - RESTART_US;
+    }
+
+    /** Whether a channel can go on at so many silent origins unknown to the rest: at two of its three keepers, or at one of fewer. */
+    public static boolean mayHideAChannel(long silent, int listed) {
+        return silent >= (listed > 2 ? 2 : 1);
+    }
+
+    /** The same, of those that have not answered this home's bids, where there are others. */
+    boolean mayHideAChannel() {
+        return hasChoice()
+                && mayHideAChannel(
+                        listed().stream().filter(silentSinceUs::containsKey).count(), listed().size());
     }
 
     /** Until when whatever can wait should leave the origin alone. */
@@ -143,6 +156,9 @@ public final class Origins {
             long endUs = link.nowUs() + Sizes.GRANT_LIFE_US - Sizes.GRANT_START_US;
             access = new Access(pass, key, origin, endUs, isAvoided(origin));
             passes.put(origin, access);
+            if (layout != null && !layout.shares().isEmpty()) {
+                choices.onTold(layout.shares(), endUs);
+            }
             spareBytesPerS = field.spareBytesPerS();
             unheardSinceUs = spareBytesPerS < 0 ? link.nowUs() + (long) (1e6 * spareBytesPerS) : Times.NEVER;
         }
@@ -175,6 +191,23 @@ public final class Origins {
     void onRefused(long mostUs) {
         long restUs = Backoff.doubled(FIRST_REST_US, refusals++, mostUs);
         restsUntilUs = link.nowUs() + Backoff.spread(restUs, link.env().random());
+    }
+
+    /** The most that it can send, as far as that matters because others could send the rest. */
+    double bytesPerS(Access at) {
+        return choices.bytesPerS(at.address, link.nowUs());
+    }
+
+    /** It has no room for more. Where shares are small the home turns to another, and returns whether that may have some. */
+    boolean onFull(Access used) {
+        long next =
+                choices.after(used.address, origin -> !isAvoided(origin) && listed().contains(origin), link.nowUs());
+        if (next == 0 || access == null) {
+            return false;
+        }
+        access = new Access(access.pass, access.key, next, access.endUs, access.isLastResort);
+        passes.put(next, access);
+        return !choices.isFull(next, link.nowUs());
     }
 
     /** The origin has failed a fetch that mattered, or everyone is about to turn to it. */

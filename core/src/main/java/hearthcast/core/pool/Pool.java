@@ -185,6 +185,16 @@ public final class Pool {
         return isThronged;
     }
 
+    /**
+     * Whether shards name no more relays than the smallest audience gets. A crowd that is pouring in fills the origins seconds
+     * before it counts as a throng.
+     */
+    public boolean hasFewViewers() {
+        return !isThronged
+                && !home.asker.isCongested()
+                && links.stream().map(link -> link.grant.box()).distinct().count() <= ENOUGH_RELAYS * Reel.STRIPES;
+    }
+
     /** Whether a throng's relays should have had this segment by now. If they lack it, a tree is broken, and no origin will stand in. */
     public boolean isOverdue(int number) {
         return isThronged && home.nowUs() - edge.publishedUs(number) > Math.max(reel.periodUs(), Edge.SPREADING_US);
@@ -210,6 +220,13 @@ public final class Pool {
     /** Whether this live segment is due by the clock, and the shard that answered last could not tell where the edge is. */
     public boolean mayHaveMissed(int number) {
         return !isEdgeTold && edge.publishedUs(number) <= home.nowUs();
+    }
+
+    /** Whether this live segment is due, and the channel may only seem to stand still since its origins are out of reach. */
+    public boolean mayBeHidden(int number) {
+        return edge.isOverdue(home.nowUs())
+                && edge.publishedUs(number) <= home.nowUs()
+                && home.origins.mayHideAChannel();
     }
 
     public boolean isUnanswered() {

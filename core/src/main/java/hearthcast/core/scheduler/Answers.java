@@ -123,7 +123,8 @@ final class Answers implements Holdings.Issuer {
             boolean isPassDue,
             Central.@Nullable Origin origin,
             int standing,
-            double spareBytesPerS) {
+            double spareBytesPerS,
+            List<Central.Origin> choices) {
         Mac holder = link.senderMac();
         AnswerEncoder.GrantsEncoder fields = answer.down(shardsAway.getAsLong()).grantsCount(granted);
         for (int at = 0; at < granted; at++) {
@@ -152,6 +153,14 @@ final class Answers implements Holdings.Issuer {
                     .next()
                     .origin(origin != null ? origin.address : isPassDue ? AnswerLayout.NONE_LENDS : 0)
                     .shards(shardsHash);
+            if (choices.size() > 1
+                    && ask.bytes
+                            >= Outbound.OVERHEAD_BYTES + answer.encodedLength() + Sizes.sharesBytes(choices.size())) {
+                AnswerEncoder.SharesEncoder shares = answer.sharesCount(choices.size());
+                for (Central.Origin choice : choices) {
+                    shares.next().origin(choice.address).bytesPerS(Math.clamp(choice.bytesPerS, 0, Integer.MAX_VALUE));
+                }
+            }
         }
         link.reply(answer);
     }

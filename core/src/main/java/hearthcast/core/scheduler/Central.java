@@ -6,6 +6,7 @@ import hearthcast.protocol.message.CapacityDecoder;
 import hearthcast.protocol.message.PollEncoder;
 import hearthcast.protocol.wire.ServerLink;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the origins can send, as they tell this shard, and which of them the next pass is for. */
@@ -23,6 +24,12 @@ final class Central {
 
     /** The rate that it reports of its own datagrams rises at once, and falls over about this long. */
     private static final double SENDING_FADES_US = 5_000_000;
+
+    /** A share that carries fewer viewers than this is often full by chance, while others are idle. */
+    private static final int FEW_VIEWERS = 8;
+
+    /** A viewer looks for room at no more origins, since each keeps a connection for it. */
+    private static final int MOST_CHOICES = 6;
 
     /** What one origin said last. */
     static final class Origin {
@@ -83,7 +90,7 @@ final class Central {
         return bytesPerS;
     }
 
-    /** The most that one home can get, since it takes a segment from one origin. */
+    /** The most that a root can get, since it takes a segment from one origin. */
     long fastestBytesPerS() {
         return origins.stream().mapToLong(origin -> origin.bytesPerS).max().orElse(0);
     }
@@ -142,6 +149,18 @@ final class Central {
         return chosen;
     }
 
+    /** The origins among which a viewer at this rate should spread its bids. There are none if its own has a large share. */
+    List<Origin> choices(Origin own, double bytesPerS, long nowUs) {
+        if (origins.size() == 1 || own.bytesPerS >= FEW_VIEWERS * bytesPerS) {
+            return List.of();
+        }
+        return IntStream.range(own.place, own.place + origins.size())
+                .mapToObj(place -> origins.get(place % origins.size()))
+                .filter(origin -> origin.bytesPerS > 0 && !origin.isSilent(nowUs))
+                .limit(MOST_CHOICES)
+                .toList();
+    }
+
     /** @param unqueued whether it is known not to have waited here, so that its trip is all the route's */
     void onCapacity(CapacityDecoder told, boolean unqueued, long nowUs) {
         Origin origin = told.origin() < origins.size() ? origins.get(told.origin()) : null;
@@ -191,8 +210,10 @@ final class Central {
                 1e6 * (double) (link.bytesToHomes() - reportedBytes) / sinceUs,
                 sendingBytesPerS * StrictMath.exp(-sinceUs / SENDING_FADES_US));
         reportedBytes = link.bytesToHomes();
-        double ableBytesPerS = (double) Math.max(
-                1, origins.stream().mapToLong(origin -> origin.bytesPerS).sum());
+        // If it hears none, they may still hear it, and take even parts.
+        double ableBytesPerS = (double) origins.stream()
+                .mapToLong(origin -> Math.max(1, origin.bytesPerS))
+                .sum();
         polledUs = nowUs;
         List<Origin> known = origins;
         origins = addresses.stream()
@@ -206,6 +227,7 @@ final class Central {
         for (int place = 0; place < origins.size(); place++) {
             Origin origin = origins.get(place);
             origin.place = place;
+            double part = (double) Math.max(1, origin.bytesPerS) / ableBytesPerS;
             if (origin.stampUs == Times.LONG_AGO) {
                 origin.calendarLeadUs = wallMs * 1_000 - nowUs;
             } else {
@@ -222,7 +244,7 @@ final class Central {
                             .shard(own)
                             .origin((short) place)
                             .unheralded((short) (isUnheralded ? 1 : 0))
-                            .placementBytesPerS((int) (sendingBytesPerS * (double) origin.bytesPerS / ableBytesPerS)));
+                            .placementBytesPerS((int) (sendingBytesPerS * part)));
         }
         down = agreedDown(nowUs);
         unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);

@@ -1,6 +1,8 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.message.HeraldDecoder;
 import hearthcast.protocol.message.HeraldEncoder;
@@ -34,6 +36,11 @@ final class LiveEdges {
     static final class Edge {
         private int passedSequence = -1;
         private long passedUs;
+
+        /** The first that had its id, and when an origin last named this very segment. */
+        private @Nullable Title edition;
+
+        private long namedUs;
         int sequence = -1;
         long publishedUs;
         long heardUs;
@@ -43,11 +50,16 @@ final class LiveEdges {
         }
     }
 
+    private final Directory directory;
     private final Int2ObjectHashMap<Edge> byRendition = new Int2ObjectHashMap<>();
 
     private final Map<Integer, Long> unpassed = new LinkedHashMap<>();
     private long passedUs = Times.LONG_AGO;
     private long heraldedUs = Times.LONG_AGO;
+
+    LiveEdges(Directory directory) {
+        this.directory = directory;
+    }
 
     boolean isUnheralded(long nowUs) {
         return nowUs - heraldedUs > UNHERALDED_US;
@@ -113,6 +125,17 @@ final class LiveEdges {
             byRendition.put(SegmentKey.rendition(segment), edge);
         }
         edge.heardUs = nowUs;
+        Title listed = directory.catalog().title(SegmentKey.title(segment));
+        edge.edition = edge.edition == null ? listed : edge.edition;
+        // A restore of control may give an id to another edition, and an origin may hear of that later than this shard.
+        if (nowUs - edge.namedUs >= VALID_US
+                && listed != null
+                && edge.edition != null
+                && !listed.isSameEdition(edge.edition)) {
+            edge.sequence = -1;
+            edge.passedSequence = -1;
+        }
+        edge.namedUs = SegmentKey.sequence(segment) >= edge.sequence ? nowUs : edge.namedUs;
         if (SegmentKey.sequence(segment) > edge.sequence) {
             edge.sequence = SegmentKey.sequence(segment);
             edge.publishedUs = nowUs;

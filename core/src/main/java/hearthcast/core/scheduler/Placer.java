@@ -7,6 +7,7 @@ import hearthcast.protocol.Counters;
 import hearthcast.protocol.Scatter;
 import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.wire.Sizes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +162,10 @@ final class Placer {
                 passes,
                 origin,
                 ask.forCopy ? copyStanding : Pass.VIEWER,
-                origin == null ? 0 : central.spare(origin, ask.nowUs));
+                origin == null ? 0 : central.spare(origin, ask.nowUs),
+                origin != null && reel != null && !ask.forCopy
+                        ? central.choices(origin, reel.bytesPerS(reel.top()), ask.nowUs)
+                        : List.of());
     }
 
     private boolean name(Question ask, Reel reel, Abroad.@Nullable Link link, long account) {

@@ -83,7 +83,7 @@ public final class Shard implements Node {
 
     private final DrainedShards drained = new DrainedShards();
     private final Abroad abroad = new Abroad();
-    private final LiveEdges edges = new LiveEdges();
+    private final LiveEdges edges;
     private final Question question = new Question();
     private final AskDecoder ask = new AskDecoder();
     private final BeatDecoder beat = new BeatDecoder();
@@ -134,6 +134,7 @@ public final class Shard implements Node {
         lookAhead = new LookAhead(roster, index, guard);
         central = new Central(link);
 
+        edges = new LiveEdges(directory);
         orders = new Orders(link, roster, index, crowds, edges, random, counters);
         replicator = new Replicator(
                 roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));

@@ -4,9 +4,11 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
+import hearthcast.core.pool.Origins;
 import hearthcast.protocol.Scatter;
 import hearthcast.protocol.message.AnswerDecoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +18,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Asks shards where a live rendition's edge is. It ends with {@code NOT_PUBLISHED} once they have told, or else {@code NO_SCHEDULER}.
+ * Asks shards where a live rendition's edge is. It ends with {@code NOT_PUBLISHED} once they have told, {@code NO_SCHEDULER} if
+ * none answers, and {@code UNAVAILABLE} if the channel may be going on at origins that nobody here can reach.
  *
  * <p>Only an edge that has lately moved is final. A shard that names an overdue one, or none, may be cut off from the channel
  * together with an origin, so other schedulers are asked, whatever is said of them. If they know no better, and one of
- * them does not hear every origin, origins are asked too.
+ * them does not hear every origin, origins are asked too, until most of the channel's keepers have had their say.
  */
 final class EdgeProbe {
-    /** So many of the region's other schedulers are asked, and so many origins. A whole audience does that while a channel stands still. */
+    /** So many of the region's other schedulers are asked, and so many origins at a time. A whole audience does that while a channel stands still. */
     private static final int SECOND_OPINIONS = 4;
 
     private final HomeLink link;
@@ -37,11 +40,12 @@ final class EdgeProbe {
     /** The shards whose second opinion has yet to come. */
     private final List<Long> awaited = new ArrayList<>(0);
 
+    private final List<Long> origins;
     private long askUs;
     private long shard;
     private int asks;
-    private boolean isOriginUnheard;
-    private boolean hasAskedOrigins;
+    private boolean areAllOriginsHeard;
+    private int askedOrigins;
     private boolean done;
 
     EdgeProbe(HomeLink link, Asker asker, long segment, int timeUs, Consumer<Refusal> outcome) {
@@ -50,6 +54,8 @@ final class EdgeProbe {
         this.segment = segment;
         this.outcome = outcome;
         deadline = new Deadline(timeUs, link.nowUs());
+        origins = new ArrayList<>(link.directory().topology().origins());
+        Collections.rotate(origins, turn(link.nowUs()));
     }
 
     /** Returns whether it has ended. */
@@ -59,7 +65,7 @@ final class EdgeProbe {
             conclude(now);
         }
         if (now >= deadline.endUs()) {
-            end(opinions.isEmpty() ? Refusal.NO_SCHEDULER : Refusal.NOT_PUBLISHED);
+            end(verdict());
         } else if (!done) {
             if (now >= askUs) {
                 ask(now);
@@ -118,17 +124,29 @@ final class EdgeProbe {
 
     /** All that were asked have had their say, and none has a current edge. */
     private void conclude(long nowUs) {
-        List<Long> origins = link.directory().topology().origins();
-        if (done || hasAskedOrigins || !isOriginUnheard || origins.isEmpty()) {
-            end(Refusal.NOT_PUBLISHED);
+        if (done || askedOrigins == origins.size() || isCertain()) {
+            end(verdict());
             return;
         }
-        hasAskedOrigins = true;
         awaited.clear();
-        for (int step = 0; step < Math.min(SECOND_OPINIONS, origins.size()); step++) {
-            awaited.add(origins.get((turn(nowUs) + step) % origins.size()));
+        while (awaited.size() < SECOND_OPINIONS && askedOrigins < origins.size()) {
+            awaited.add(origins.get(askedOrigins++));
         }
         askAwaited(nowUs);
+    }
+
+    private Refusal verdict() {
+        return opinions.isEmpty() ? Refusal.NO_SCHEDULER : isCertain() ? Refusal.NOT_PUBLISHED : Refusal.UNAVAILABLE;
+    }
+
+    /** Only a keeper names an edge. */
+    private boolean isCertain() {
+        long keepers = origins.stream()
+                .filter(origin -> opinions.getOrDefault(origin, -1) >= 0)
+                .count();
+        long silent =
+                origins.stream().filter(origin -> !opinions.containsKey(origin)).count();
+        return areAllOriginsHeard || !Origins.mayHideAChannel(silent, origins.size()) || keepers > 1;
     }
 
     private int turn(long nowUs) {
@@ -153,7 +171,7 @@ final class EdgeProbe {
         boolean isFirst = opinions.isEmpty();
         opinions.put(from, answer.liveEdge());
         awaited.remove(Long.valueOf(from));
-        isOriginUnheard |= answer.flags().more();
+        areAllOriginsHeard |= !origins.contains(from) && !answer.flags().more();
         if (asker.isCurrent(SegmentKey.rendition(segment), answer)) {
             opinions.remove(from);
             opinions.forEach((other, edge) -> {

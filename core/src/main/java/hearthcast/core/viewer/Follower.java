@@ -146,7 +146,7 @@ final class Follower {
         if (isOld && !hasProbed && (begins || (fetch != null && fetch.isStalled()))) {
             askShard();
             return;
-        } else if (begins && !(isOld && standstill == Refusal.NO_SCHEDULER)) {
+        } else if (begins && (!isOld || standstill == Refusal.NOT_PUBLISHED)) {
             fetch = new NewestFetch(home, pool, rung, newest);
         }
         if (fetch != null) {

@@ -202,6 +202,20 @@ class ClonesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a bounded memory must forget a start, and then cannot tell its receipts from replays",
+            withExceptions = AssertionError.class)
+    void aReceiptIsPaidBehindAnyNumberOfLaterStarts() {
+        Accounts accounts = new Accounts();
+        for (long start = 1; start <= RestingStarts.MOST + 2; start++) {
+            apply(accounts, claim(1_000 * start, 0, Run.number(0, 0), Receipt.OF_RUN));
+        }
+
+        assertThat(apply(accounts, claim(1_000, 0, Run.number(0, 1), Receipt.OF_RUN)))
+                .isNotEqualTo(Outcome.TOO_OLD);
+    }
+
+    @Test
     void receiptsOfABlindStartOutlastManyStartsThatCannotReadThem() {
         long term = box.outbox.terms().next(0);
         earn(box, term, 0);

@@ -1,6 +1,7 @@
 package hearthcast.core.ledger;
 
 import static hearthcast.core.ledger.LedgerWorld.SECOND;
+import static hearthcast.core.ledger.LedgerWorld.ofRun;
 import static hearthcast.core.ledger.LedgerWorld.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -210,24 +211,37 @@ class CreditTest {
     }
 
     @Test
-    void aBlindStartThatTheLedgerTakesForAnOldOneEndsWithItsFirstExpiry() {
-        world.leader = CreditLog.NO_LEADER;
-        box.restart();
-        long term = box.outbox.terms().next(NOW_MS);
-        world.leader = 2;
-        for (long start = 0; start < 3 + RestingStarts.MOST; start++) {
-            submit(box.me, List.of(receipt(10, term + (start << 20), 9)));
-            world.run(30 * SECOND);
-        }
+    void aBlindStartBehindThreeOthersIsCredited() {
+        earnBlindlyBehind(3);
+
         assertThat(box.outbox.terms().isOutranked()).isFalse();
-        box.earn(term, 0);
-        world.run(60 * SECOND);
+        assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
+    }
+
+    @Test
+    void aBlindStartThatTheLedgerTakesForAnOldOneEndsWithItsFirstExpiry() {
+        earnBlindlyBehind(3 + RestingStarts.MOST);
+
         assertThat(box.outbox.terms().isOutranked()).isTrue();
         box.verdicts.clear();
         box.lend(NOW_MS);
         world.run(60 * SECOND);
         assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
         assertThat(box.outbox.terms().isOutranked()).isFalse();
+    }
+
+    private void earnBlindlyBehind(int starts) {
+        world.leader = CreditLog.NO_LEADER;
+        box.restart();
+        long term = box.outbox.terms().next(NOW_MS);
+        world.leader = 2;
+        for (long start = 0; start < starts; start++) {
+            submit(box.me, List.of(receipt(10, term + (start << 20), 9)));
+            world.run(30 * SECOND);
+        }
+        assertThat(box.outbox.terms().isOutranked()).isFalse();
+        box.earn(term, 0);
+        world.run(60 * SECOND);
     }
 
     @Test
@@ -242,6 +256,17 @@ class CreditTest {
         }
         assertThat(box.verdicts.values()).hasSize(5).containsOnlyOnce(Verdict.EXPIRED);
         assertThat(world.accounts.receipts()).isEqualTo(14);
+    }
+
+    @Test
+    void aTwinAtAnotherShardExpiresNoReceipt() {
+        world.run(5 * SECOND);
+        long twins = box.outbox.terms().next(NOW_MS) + (1L << 40);
+        box.outbox.add(ofRun(box.outbox.terms().next(NOW_MS), 0, 0, 1, false));
+        submit(box.me, List.of(ofRun(twins, 0, 0, 1, false)));
+        world.run(60 * SECOND);
+
+        assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED);
     }
 
     @Test

@@ -132,6 +132,10 @@ class RunCreditTest {
         box.outbox.add(ofRun(1, 0, 0, 16, false));
         world.run(30 * SECOND);
         assertThat(box.verdicts).hasSize(1);
+        box.outbox.add(ofRun(1, Credited.GRANTS, 0, 16, false));
+        world.run(30 * SECOND);
+        assertThat(box.verdicts.values()).containsExactly(Verdict.CREDITED, Verdict.CREDITED);
+        assertThat(world.accounts.receipts()).isEqualTo(2);
 
         assertThat(box.outbox.mayLease(2, 0, 220 * SECOND)).isTrue();
         assertThat(box.outbox.mayLease(1, 0, 220 * SECOND)).isFalse();

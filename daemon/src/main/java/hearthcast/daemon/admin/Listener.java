@@ -100,10 +100,17 @@ public final class Listener implements AutoCloseable {
     /** Without a token's hashes, nobody is an administrator here. Call {@link #ready} once it has all its routes. */
     public static Listener tls(InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator)
             throws IOException {
+        return tls(address, tls, operator, () -> {});
+    }
+
+    public static Listener tls(
+            InetSocketAddress address, Tls tls, AdminToken.@Nullable Hashes operator, Runnable onHandshake)
+            throws IOException {
         HttpsServer server = HttpsServer.create();
         server.setHttpsConfigurator(new HttpsConfigurator(tls.contextForAnyCaller()) {
             @Override
             public void configure(HttpsParameters connection) {
+                onHandshake.run();
                 SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
                 parameters.setProtocols(new String[] {"TLSv1.3"});
                 parameters.setWantClientAuth(true);

@@ -1,11 +1,13 @@
 package hearthcast.lab.cli;
 
+import hearthcast.client.cluster.Hosts;
 import hearthcast.common.process.FolderLock;
 import hearthcast.daemon.cli.Options;
 import hearthcast.lab.check.Checker;
 import hearthcast.lab.drill.Drill;
 import hearthcast.lab.drill.DrillFailed;
 import hearthcast.lab.drill.DrillRequest;
+import hearthcast.lab.drill.HostedControl;
 import hearthcast.lab.drill.HostedServer;
 import hearthcast.lab.fleet.Fleet;
 import hearthcast.lab.record.RecordContents;
@@ -143,6 +145,25 @@ final class DrillCommands {
         @Override
         public void run() {
             new HostedServer(Rig.open(out), name).run();
+        }
+    }
+
+    @Command(name = "drill-control", hidden = true, description = "One of a drill's control replicas.")
+    static final class RunControl implements Callable<Integer> {
+        @Parameters(index = "0")
+        Path out;
+
+        @Parameters(index = "1")
+        int index;
+
+        @Parameters(index = "2", split = ",")
+        List<String> raftPeers;
+
+        @Override
+        public Integer call() throws IOException {
+            HostedControl.run(
+                    Rig.open(out), index, raftPeers.stream().map(Hosts::parse).toList());
+            return 0;
         }
     }
 }

@@ -54,6 +54,7 @@ public final class Main {
             DrillCommands.RunDrill.class,
             DrillCommands.RunFleet.class,
             DrillCommands.RunServer.class,
+            DrillCommands.RunControl.class,
             CheckCommands.Check.class,
             CheckCommands.Availability.class,
             BenchCommand.class,

@@ -73,7 +73,7 @@ final class HostServers implements AutoCloseable {
         return server.role() == Role.CONTROL || (server.role() == Role.LEDGER && world.boxes() < BUSY_LEDGER_BOXES);
     }
 
-    /** Replicas run as an operator runs them. Schedulers and origins run inside a host that shapes their datagrams. */
+    /** The ledger runs as an operator runs it. The others run inside a host that meters them, and shapes their datagrams. */
     private List<String> command(DrillDir dir, Server server) {
         if (!server.role().isReplicated()) {
             return List.of("drill-server", dir.out().toString(), server.name());
@@ -85,6 +85,9 @@ final class HostServers implements AutoCloseable {
         String peers = group.stream()
                 .map(peer -> text(keep(ServerProxy.to(target(server, peer, peer.raftPort()), oneWayUs()))))
                 .collect(Collectors.joining(","));
+        if (server.role() == Role.CONTROL) {
+            return List.of("drill-control", dir.out().toString(), Integer.toString(server.index()), peers);
+        }
         return List.of(
                 server.role().label(),
                 "--cluster=" + cluster.path(),

@@ -12,6 +12,7 @@ import hearthcast.lab.rig.DriftingEnv;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
+import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
@@ -29,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class HostedServer implements Wiring {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress side;
+    private final LongConsumer toHomes;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -61,6 +64,7 @@ public final class HostedServer implements Wiring {
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
         side = new SideEgress(rig, recorder("-side"));
+        toHomes = me.role() == Role.ORIGIN ? side::beforeSending : placementMeter();
     }
 
     /** Serves until the process is ended. */
@@ -76,7 +80,7 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side, toHomes);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
@@ -87,10 +91,23 @@ public final class HostedServer implements Wiring {
     }
 
     private Recorder recorder(String suffix) {
+        return recorder(rig, me, suffix);
+    }
+
+    static Recorder recorder(Rig rig, Server me, String suffix) {
         String writer = rig.plan()
-                .label(me.role().label() + cluster.spec().servers().indexOf(me) + suffix + "-"
+                .label(me.role().label() + rig.cluster().spec().servers().indexOf(me) + suffix + "-"
                         + System.currentTimeMillis());
-        return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(world));
+        return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(rig.world()));
+    }
+
+    private LongConsumer placementMeter() {
+        int schedulers = world.scenario().regions().stream()
+                .mapToInt(Scenario.Area::schedulers)
+                .sum();
+        PlacementEgress placement = new PlacementEgress(world.scenario().capBytesPerS(), schedulers);
+        SideEgress egress = new SideEgress(rig, recorder("-placement"));
+        return bytes -> egress.beforeSending(placement.covered(rig.nowUs(), bytes));
     }
 
     private OriginProcess startOrigin() throws IOException {

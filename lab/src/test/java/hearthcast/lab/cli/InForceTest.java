@@ -10,6 +10,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.Mbps;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
@@ -204,6 +205,18 @@ class InForceTest {
         assertThat(unpublish.status()).isOne();
         assertThat(unpublish.out()).isEmpty();
         assertThat(unpublish.err()).contains("homes of scheduler-south-0");
+    }
+
+    @Test
+    void soDoesASetThatGivesTheCapToo() throws IOException {
+        standInForAScheduler(0, 0);
+        String cap = Mbps.format(cluster.control().listing().settings().cap().bytesPerS())
+                .replace(",", "");
+
+        Program set = run("set --share-percent 100 --allow-silent --cap-mbps " + cap);
+
+        assertThat(set.status()).isOne();
+        assertThat(set.err()).contains("homes of scheduler-south-0");
     }
 
     @Test

@@ -59,8 +59,9 @@ class KeyRotationTest {
 
     private Path operator;
 
-    @Test
-    void everyKeyIsRetiredWithoutLosingAHomeOrATitle() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyKeyIsRetiredWithoutLosingAHomeOrATitle(boolean masterKeyToo) throws Exception {
         try (Resources running = new Resources()) {
             TestCluster cluster = running.add(new TestCluster(temp.resolve("servers")));
             ClusterDir servers = cluster.dir();
@@ -108,7 +109,9 @@ class KeyRotationTest {
             assertThat(awake.verifier().isGenuine(SEGMENT, before)).isTrue();
             run("rotate-keys", "--manifest-key", "--retire").output();
             run("rotate-keys", "--over-s", "0").output();
-            run("rotate-keys", "--retire").output();
+            if (masterKeyToo) {
+                run("rotate-keys", "--retire").output();
+            }
             long version = cluster.control().popularity(Map.of("film", 0.7));
 
             assertThatThrownBy(() -> origins.put(

@@ -13,10 +13,12 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.CapSplit;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlBackup;
+import hearthcast.server.control.ControlServer;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.ledger.LedgerServer;
 import java.io.IOException;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that change which servers work, when they are cut short or find others down. */
 @Timeout(180)
@@ -89,6 +93,58 @@ class ReshapeTest {
                 .singleElement()
                 .asString()
                 .contains("no share of the cap");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovedSchedulersShareIsFreeOnItsOwnWordOrTheOperators(boolean isSilent) throws Exception {
+        ClusterSpec was = dir.spec();
+        List<Server> schedulers = was.regions().getFirst().schedulers();
+        for (Server witness : was.witnesses()) {
+            if (!isSilent || !witness.equals(schedulers.getLast())) {
+                running.add(cluster.follow(witness));
+            }
+        }
+        running.add(cluster.follow(was.origins().getFirst())).sync().leaseShare(_ -> "seat");
+        TestCluster.eventually("it is seated", () -> !split().seats().isEmpty());
+        RegionSpec north = new RegionSpec("north", Region.UNLIMITED, 1, schedulers.subList(0, 1));
+        ClusterSpec fewer =
+                new ClusterSpec(was.capBytesPerS(), List.of(north), was.origins(), was.ledgers(), was.controls());
+        Files.writeString(dir.specFile(), ClusterFile.write(fewer));
+        long whole = CapSplit.NONE.withDirectory(was.capBytesPerS(), fewer, 0).ofOrigins();
+
+        String said = run("apply").output();
+        if (isSilent) {
+            assertThat(said).contains("is held for the scheduler");
+            assertThat(split().ofOrigins()).isLessThan(whole);
+            run("apply --stopped").output();
+        }
+        TestCluster.eventually(
+                "the origin has the rest", () -> split().shares().getFirst().granted() == whole);
+    }
+
+    @Test
+    void controlResumesOnNewHostsAndNamesTheNextStep() throws IOException {
+        Path backup = temp.resolve("backup");
+        ControlBackup.save(cluster.control(), backup);
+        cluster.stopControl();
+        ClusterSpec was = dir.spec();
+        List<Server> controls = TestCluster.builder().build().controls();
+        Files.writeString(
+                dir.specFile(),
+                ClusterFile.write(
+                        new ClusterSpec(was.capBytesPerS(), was.regions(), was.origins(), was.ledgers(), controls)));
+        run("control restore " + backup).output();
+        ClusterDir moved = ClusterDir.open(dir.path());
+        for (Server control : controls) {
+            running.add(ControlServer.start(moved, control.index(), moved.dataDir(control)));
+        }
+
+        assertThat(run("control resume --cap-mbps 10").output()).contains("has resumed", "hearthcast apply");
+    }
+
+    private CapSplit split() throws IOException {
+        return cluster.control().listing().settings().cap();
     }
 
     @Test

@@ -281,7 +281,7 @@ class LedgerClusterTest extends LedgerStories {
         assertThat(refusal("reconcile")).contains("either --paid");
         ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02");
         assertThat(refusal("close", "2027-03")).contains("--accept-replays");
-        ledger("reconcile", "--paid", "2027-02", "--accept-replays");
+        ledger("reconcile", "--paid", "2027-02", "--accept-replays", "--accept-loss");
         ledger("close", "2027-03");
         assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
         assertThat(refusal("export", "--period", "2027-01")).contains("2027-01.zip is missing");

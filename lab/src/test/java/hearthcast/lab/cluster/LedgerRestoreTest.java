@@ -81,8 +81,6 @@ class LedgerRestoreTest extends LedgerStories {
         Files.delete(cluster.payoutsDir().resolve("latest.backup"));
         if (isOf050) {
             cutAfterItsRow(cluster.payoutsDir().resolve("2027-01.zip"));
-            restoreOnEachHost(monday);
-            ledger("reconcile", "--paid", "2027-01", "--accept-replays");
         }
         restoreOnEachHost(tuesday);
 
@@ -90,6 +88,36 @@ class LedgerRestoreTest extends LedgerStories {
                 .contains("--accept-loss");
         ledger("reconcile", "--paid", "2027-01", "--accept-replays", "--accept-loss");
         ledger("close", "2027-02");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lost", "of 0.5.0", "found late"})
+    void openCreditThatNoFileShowsToBePaidIsNotWrittenOffUnasked(String itsFile) throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String monday = backup("monday");
+        credit(ANN, 1);
+        String tuesday = backup("tuesday");
+        restoreOnEachHost(monday);
+        ledger("reconcile", "--nothing-paid");
+        credit(ANN, 2);
+        ledger("close", "2027-01");
+        Files.delete(cluster.payoutsDir().resolve("latest.backup"));
+        restoreOnEachHost(tuesday);
+        Path file = cluster.payoutsDir().resolve("2027-01.zip");
+        switch (itsFile) {
+            case "lost" -> Files.delete(file);
+            case "of 0.5.0" -> cutAfterItsRow(file);
+            default -> {
+                Path away = Files.move(file, dir.resolve("away"));
+                ledger("reconcile", "--paid", "2027-01");
+                Files.move(away, file);
+            }
+        }
+
+        assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
+                .contains("--accept-loss");
+        assertThat(refusal("close", "2027-02")).contains("ledger reconcile");
     }
 
     @Test
@@ -120,7 +148,7 @@ class LedgerRestoreTest extends LedgerStories {
         restoreOnEachHost(nightly);
         assertThat(ledger("backup", dir.resolve("next").toString())).anyMatch(line -> line.startsWith("Reconciled"));
         assertThat(ledger("export")).containsExactly(HEADER, ANN + ",1,1000");
-        ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02", "--accept-replays");
+        ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02", "--accept-replays", "--accept-loss");
         ledger("close", "2027-03");
         assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
     }
@@ -139,7 +167,7 @@ class LedgerRestoreTest extends LedgerStories {
             replicas.forEach(server -> running.remove(server.index()));
             replicas.forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
             startLedger();
-            ledger("reconcile", "--paid", "2027-01", "--accept-replays");
+            ledger("reconcile", "--paid", "2027-01", "--accept-replays", "--accept-loss");
         }
         ledger("close", "2027-02");
         assertThat(ledger("export", "--period", "2027-02")).containsExactly(HEADER);

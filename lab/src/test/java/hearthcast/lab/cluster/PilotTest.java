@@ -30,8 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A pilot as its operator runs it, on real sockets. Nothing is fetched from the fallback. */
 @Tag("real-time")
@@ -123,9 +121,6 @@ class PilotTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a segment counts whole once the gateway has it",
-            withExceptions = AssertionFailedError.class)
     void bytesThatNoPlayerGotDoNotCountAsPlayed() throws Exception {
         HttpRequest part = HttpRequest.newBuilder(URI.create(box.info().gateway() + "/film/1.ts"))
                 .header("Range", "bytes=0-999")

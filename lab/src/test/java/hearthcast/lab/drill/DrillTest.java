@@ -111,6 +111,7 @@ class DrillTest {
                 .isBetween(0.8, 1.0);
         assertThat(rows("egress-host0-origin.*-side")).as("datagrams").isNotEmpty();
         assertThat(rows("egress-host0-scheduler.*-side")).as("the directory").isNotEmpty();
+        assertThat(rows("egress-host0-scheduler.*-placement")).as("placement").isNotEmpty();
     }
 
     @Test

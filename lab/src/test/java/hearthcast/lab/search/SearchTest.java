@@ -113,6 +113,18 @@ class SearchTest {
         assertThat(survey.marks()).as(survey.summary()).allMatch(WorldSurvey.Mark::isMet);
     }
 
+    /** Its 26 live viewers are on six channels, and the cap is full. With 0.4.0 it downgraded 1,424. */
+    @Test
+    @ExpectedToFail(
+            value = "thin channels get the top rung less often than with relays that pull",
+            withExceptions = AssertionError.class)
+    void thinChannelsUnderASmallCapKeepTheTopRung() {
+        Scenario world = Scenario.parse(WorldGenerator.draw(5071, 300), "world");
+
+        assertThat(WorldOutcome.of(world, ProductPolicy.DEFAULT, false).downgraded())
+                .isLessThan(3_000);
+    }
+
     /** In 100,000, the first refuses 2,122 and downgrades 41,041, and the second 110 and 4,323. Other draws move those. */
     @Test
     void thoseTwoKeepThePromisesAndGetNoWorse() {

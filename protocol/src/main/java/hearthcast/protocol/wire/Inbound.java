@@ -70,7 +70,7 @@ public final class Inbound {
         return message;
     }
 
-    /** Exposes the message <em>without</em> checking its seal. False if the datagram is not one of this protocol. */
+    /** Exposes the message <em>without</em> checking its seal. False if the datagram is not one of this protocol, or fails {@link Shapes}. */
     public boolean frame(DirectBuffer datagram, int length) {
         if (length < Outbound.OVERHEAD_BYTES || length > MAX_BYTES) {
             return false;
@@ -82,7 +82,9 @@ public final class Inbound {
         }
         sealed.wrap(datagram, 0, sealedBytes);
         seal = datagram.getLong(sealedBytes);
-        return home() >= 0 && header.wrap(sealed, Outbound.HEADER_AT).schemaId() == MessageHeaderDecoder.SCHEMA_ID;
+        return home() >= 0
+                && header.wrap(sealed, Outbound.HEADER_AT).schemaId() == MessageHeaderDecoder.SCHEMA_ID
+                && Shapes.isWhole(type(), sealed, header.blockLength());
     }
 
     /** The version of the schema that the sender speaks. */

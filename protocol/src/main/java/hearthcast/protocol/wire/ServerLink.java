@@ -104,6 +104,10 @@ public final class ServerLink {
     }
 
     private void count(long home, MessageEncoderFlyweight message) {
-        bytesToHomes += home == HomeId.SERVER ? 0 : HEADER_BYTES + Outbound.OVERHEAD_BYTES + message.encodedLength();
+        bytesToHomes += home == HomeId.SERVER ? 0 : wireBytes(message);
+    }
+
+    public static int wireBytes(MessageEncoderFlyweight message) {
+        return HEADER_BYTES + Outbound.OVERHEAD_BYTES + message.encodedLength();
     }
 }

@@ -43,6 +43,10 @@ public final class Sizes {
 
     private Sizes() {}
 
+    public static int sharesBytes(int origins) {
+        return AnswerEncoder.SharesEncoder.sbeHeaderSize() + origins * AnswerEncoder.SharesEncoder.sbeBlockLength();
+    }
+
     public static int answerBytes(int grants) {
         return Outbound.OVERHEAD_BYTES
                 + AnswerEncoder.BLOCK_LENGTH

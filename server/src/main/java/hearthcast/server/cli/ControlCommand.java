@@ -36,7 +36,7 @@ public final class ControlCommand extends ReplicaCommand {
 
     @Override
     void serve(ClusterDir cluster, int index, Path data, List<InetSocketAddress> peers) throws IOException {
-        ControlServer server = ControlServer.start(cluster, index, data, peers);
+        ControlServer server = ControlServer.start(cluster, index, data, peers, _ -> {});
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.failure().join();
     }

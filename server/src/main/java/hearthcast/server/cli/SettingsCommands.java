@@ -69,6 +69,10 @@ public final class SettingsCommands {
             return "The cap is " + Mbps.format(bytesPerS) + " Mbps.";
         }
 
+        int spreadSettled(ControlClient control, long version, String change) throws IOException {
+            return spread(control, version, change);
+        }
+
         final int settle(ControlClient control, String change) throws IOException, InterruptedException {
             long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
             Listing now = control.listing();
@@ -81,7 +85,7 @@ public final class SettingsCommands {
                 }
                 Thread.sleep(LOOK_EVERY);
             }
-            return spread(control, now.version(), change);
+            return spreadSettled(control, now.version(), change);
         }
     }
 
@@ -99,7 +103,7 @@ public final class SettingsCommands {
         @Option(
                 names = "--stopped",
                 description =
-                        "Your word that all retired origins have stopped, and all that have moved, on their old hosts.")
+                        "Your word that all retired origins and removed schedulers have stopped, and all servers that have moved, on their old hosts.")
         boolean stopped;
 
         private int earlierLedgers = Integer.MAX_VALUE;
@@ -116,7 +120,10 @@ public final class SettingsCommands {
             ClusterSpec was = listing.settings().spec();
             ClusterSpec spec = cluster.spec();
             CapSplit split = listing.settings().cap();
-            if (spec.equals(was) && (!stopped || split.withRetiredStopped().equals(split))) {
+            if (spec.equals(was)
+                    && (!stopped
+                            || (split.withRetiredStopped().equals(split)
+                                    && split.leavers().isEmpty()))) {
                 return finish(
                         cluster,
                         control,
@@ -147,7 +154,29 @@ public final class SettingsCommands {
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
             String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
+            awaitLeavers(cluster, control, was);
             return finish(cluster, control, "Applied " + cluster.specFile() + "." + cap);
+        }
+
+        /** A removed scheduler that still runs gives its share of the cap up, unless it is stopped first. */
+        private void awaitLeavers(ClusterDir cluster, ControlClient control, ClusterSpec was)
+                throws IOException, InterruptedException {
+            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                while (System.nanoTime() - untilNs < 0) {
+                    var held = control.listing().settings().cap().leavers().keySet();
+                    List<Server> leavers = was.servers().stream()
+                            .filter(server -> held.contains(server.hostAndPort()))
+                            .toList();
+                    if (ServerSurvey.of(client, leavers, PROBE_TIMEOUT)
+                            .answers()
+                            .isEmpty()) {
+                        break;
+                    }
+                    Thread.sleep(LOOK_EVERY);
+                }
+            }
+            control.listing().settings().leaverNotes().forEach(this::say);
         }
 
         /** Moving or adding an origin is done once it has a share, and retiring one once its share is free. One that has yet to be started is named as silent. */
@@ -301,10 +330,14 @@ public final class SettingsCommands {
             if (changes.length() == 0) {
                 throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
             }
-            if (fallback != null || sharePercent != null) {
-                return spreadToPlayers(control, control.newestChange(), changes.toString());
-            }
-            return spread(control, control.newestChange(), changes.toString());
+            return spreadSettled(control, control.newestChange(), changes.toString());
+        }
+
+        @Override
+        int spreadSettled(ControlClient control, long version, String change) throws IOException {
+            return fallback != null || sharePercent != null
+                    ? spreadToPlayers(control, version, change)
+                    : spread(control, version, change);
         }
 
         private String setFallback(ClusterDir cluster, ControlClient control, String url) throws IOException {

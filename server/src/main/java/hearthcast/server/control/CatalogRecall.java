@@ -40,16 +40,33 @@ record CatalogRecall(ControlLog log, Listing theirs, ControlState.View ours, lon
                 theirs.catalog().titles().stream()
                         .filter(title -> !theirs.isCurrent(title)
                                 || named.getOrDefault(title.name(), title).id() != title.id())
-                        .filter(edition -> !log.state().losses().isPublishedSince(edition.id(), since)),
+                        .filter(edition -> !log.state().losses().isPublishedSince(edition.id(), since))
+                        .filter(edition -> !log.state().losses().isUnpublishedSince(edition.name(), since)),
                 Command.KeepPlayable::new);
+        commit(
+                Stream.concat(
+                                named.values().stream(),
+                                ours.pages().values().stream().flatMap(page -> page.replaced().values().stream()))
+                        .filter(this::isUnplayable),
+                gone -> new Command.StopPlaying(gone.stream().map(Title::id).toList()));
         takeInPages();
         commit(theirs.titles().stream().filter(title -> needsRefresh(title, named.get(title.name()))), this::refresh);
     }
 
     /** A name that is merely missing may have been published on another branch of history. */
     private boolean isUnpublished(Title title) {
-        return theirs.titleNamed(title.name()) == null
-                && title.name().equals(theirs.pageOf(title.id()).withdrawn().get(title.id()));
+        return theirs.titleNamed(title.name()) == null && isWithdrawn(title);
+    }
+
+    /** Its name was unpublished, whatever has been listed under it since. */
+    private boolean isUnplayable(Title edition) {
+        return isWithdrawn(edition)
+                && !theirs.pageOf(edition.id()).replaced().containsKey(edition.id())
+                && !log.state().losses().isPublishedSince(edition.id(), since);
+    }
+
+    private boolean isWithdrawn(Title title) {
+        return title.name().equals(theirs.pageOf(title.id()).withdrawn().get(title.id()));
     }
 
     private void takeInPages() throws IOException, InterruptedException {

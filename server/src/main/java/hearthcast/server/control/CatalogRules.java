@@ -86,6 +86,10 @@ final class CatalogRules {
                 unpublished.forEach(this::takeUnpublished);
             }
             case Command.KeepPlayable(List<Title> editions) -> editions.forEach(this::keepPlayable);
+            case Command.StopPlaying(List<Integer> editions) ->
+                editions.stream()
+                        .filter(this::isReplaced)
+                        .forEach(id -> edit(id).replaced.remove(id));
             case Command.Refresh refresh -> refresh(refresh);
             case Command.Allocate(int count) -> allocate(count);
             case Command.Begin begin ->

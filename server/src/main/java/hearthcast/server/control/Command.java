@@ -40,6 +40,9 @@ sealed interface Command {
     /** Changes nothing, and so tells the version in force. */
     record Barrier() implements Command {}
 
+    /** An unpublish or a purge that found nothing to remove. It still covers what a server that is yet to be heard may know. */
+    record Gone(String name, boolean isPurge) implements Command {}
+
     /** What control learns from the servers after it has lost changes. Nobody else may give these commands. */
     sealed interface OfRecall extends Command {}
 
@@ -171,6 +174,13 @@ sealed interface Command {
     }
 
     record Unpublish(String name) implements OfCatalog {}
+
+    /** Replaced editions that a server knows to have been unpublished. */
+    record StopPlaying(List<Integer> editions) implements OfRecall, OfCatalog {
+        public StopPlaying {
+            editions = List.copyOf(editions);
+        }
+    }
 
     record Purge(String name) implements OfCatalog {}
 

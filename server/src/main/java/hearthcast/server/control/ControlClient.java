@@ -194,22 +194,22 @@ public final class ControlClient implements AutoCloseable {
 
     /** A purge of a name that is known to have been purged, of which nothing may be left. */
     public long purgeAgain(String name) throws IOException {
-        return unlessGone(new Command.Purge(name));
+        return unlessGone(new Command.Purge(name), new Command.Gone(name, true));
     }
 
     /** The same for a name that may be unpublished already. */
     public long unpublishAgain(String name) throws IOException {
-        return unlessGone(new Command.Unpublish(name));
+        return unlessGone(new Command.Unpublish(name), new Command.Gone(name, false));
     }
 
-    private long unlessGone(Command removal) throws IOException {
+    private long unlessGone(Command removal, Command.Gone gone) throws IOException {
         try {
             return change(removal);
         } catch (BadInput refusal) {
             if (!String.valueOf(refusal.getMessage()).startsWith(CatalogRules.NO_SUCH_TITLE)) {
                 throw refusal;
             }
-            return change(new Command.Barrier());
+            return change(gone);
         }
     }
 

@@ -22,6 +22,7 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
+import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.server.directory.Restarts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +65,9 @@ public final class ControlServer implements AutoCloseable {
     private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
+    /** With the headers of all its packets, this comes to about 1,600. A replaced certificate adds to that. */
+    private static final int HANDSHAKE_BYTES = 2_200;
+
     /** One turn of a background thread. It is tried again after an {@link IOException}. */
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -70,6 +76,7 @@ public final class ControlServer implements AutoCloseable {
     private final Semaphore changes = new Semaphore(0);
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final LongAdder unpacedBytes = new LongAdder();
     private final Resources resources;
     private final Command.Found founding;
     private final ClusterDir cluster;
@@ -89,7 +96,12 @@ public final class ControlServer implements AutoCloseable {
     private long mayStepDownAtNs = System.nanoTime();
 
     private ControlServer(
-            Resources resources, ClusterDir cluster, Server me, Path dataDir, List<InetSocketAddress> peers)
+            Resources resources,
+            ClusterDir cluster,
+            Server me,
+            Path dataDir,
+            List<InetSocketAddress> peers,
+            LongConsumer meter)
             throws IOException {
         this.resources = resources;
         founding = new Command.Found(
@@ -102,28 +114,36 @@ public final class ControlServer implements AutoCloseable {
         admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
-        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null));
+        homes = resources.add(
+                Listener.tls(me.listenAt(me.port()), cluster.tls(), null, () -> unpacedBytes.add(HANDSHAKE_BYTES)));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
-        supply = new DirectorySupply(cluster.trust(), this::isInForce);
+        supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
+        resources.add(
+                ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
         recall = resources.add(new Recall(cluster, log));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
-        return start(cluster, index, dataDir, List.of());
+        return start(cluster, index, dataDir, List.of(), _ -> {});
     }
 
-    /** Returns at once, and joins the other replicas in the background. See {@link Replicas#config} for the peers. */
-    public static ControlServer start(ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers)
+    /**
+     * Returns at once, and joins the other replicas in the background. See {@link Replicas#config} for the peers.
+     *
+     * @param meter is told of all bytes of the directory before they go to homes
+     */
+    public static ControlServer start(
+            ClusterDir cluster, int index, Path dataDir, List<InetSocketAddress> peers, LongConsumer meter)
             throws IOException {
         Server me = cluster.spec().server(Role.CONTROL, "", index);
         ControlServer server =
-                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers));
+                Resources.opening(resources -> new ControlServer(resources, cluster, me, dataDir, peers, meter));
         server.serve(me);
         server.signer.start();
         server.reconciler.start();
@@ -181,7 +201,8 @@ public final class ControlServer implements AutoCloseable {
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings()).serve(homes, admin.metrics());
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), unpacedBytes)
+                .serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }

@@ -218,7 +218,7 @@ final class ControlState implements StateMachine {
             AdmissionKeys keysBefore = settings.keys();
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
+                case Command.Found _, Command.Barrier _, Command.Gone _, Command.SetBack _, Command.Resume _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))

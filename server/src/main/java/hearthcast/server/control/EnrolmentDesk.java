@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.LongAdder;
 final class EnrolmentDesk {
     private static final int MAX_BODY_BYTES = 1_024;
 
+    /** The most that a reply takes, with all headers. */
+    private static final int REPLY_BYTES = 600;
+
     /** Supplies the settings in force, or fails while they are not known. */
     interface CurrentSettings {
         ServerSettings get() throws IOException;
@@ -32,11 +35,13 @@ final class EnrolmentDesk {
     private final IdQueue ids;
     private final ReturnPasses passes;
     private final CurrentSettings settings;
+    private final LongAdder sentBytes;
     private final LongAdder enrolled = new LongAdder();
     private final LongAdder rekeyed = new LongAdder();
     private final LongAdder refused = new LongAdder();
 
-    EnrolmentDesk(IdQueue ids, ReturnPasses passes, CurrentSettings settings) {
+    EnrolmentDesk(IdQueue ids, ReturnPasses passes, CurrentSettings settings, LongAdder sentBytes) {
+        this.sentBytes = sentBytes;
         this.ids = ids;
         this.passes = passes;
         this.settings = settings;
@@ -51,6 +56,7 @@ final class EnrolmentDesk {
     }
 
     private AdminReply enrol(Application application) throws IOException, InterruptedException {
+        sentBytes.add(REPLY_BYTES);
         ServerSettings now = settings.get();
         if (!Sha256.ofToken(application.token()).equals(now.keys().enrolmentTokenHash())) {
             return refuse("the enrolment token is not accepted; get a current join file");
@@ -61,6 +67,7 @@ final class EnrolmentDesk {
     }
 
     private AdminReply rekey(Papers shown) throws IOException {
+        sentBytes.add(REPLY_BYTES);
         AdmissionKeys now = settings.get().keys();
         if (now.revoked().contains(shown.id())) {
             return refuse("this box has been revoked");

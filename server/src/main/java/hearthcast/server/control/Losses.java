@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * @param recoveries the replica group's count when control last took note of it
  * @param nextTitle the first title id that the state did not know to be taken when it was set back
  * @param unheard the servers that have not followed control since, and may know of what it lost
- * @param changedIn the version in which each fallback, ladder, edition, listing, popularity, purge, drain, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
+ * @param changedIn the version in which each apply, fallback, ladder, edition, listing, removal, popularity, purge, drain, revocation or retirement of stolen keys was last made meanwhile, which they must not overrule
  * @param replacedTokens the hashes of the enrolment tokens that it has seen replaced, which a stale {@code join.json} may still have
  * @param keptLog whether it was last set back by {@code recover}, and not to a backup
  */
@@ -46,6 +46,7 @@ record Losses(
         boolean keptLog) {
     static final Losses NONE = new Losses(0, 0, List.of(), Map.of(), List.of(), false);
 
+    private static final String SERVERS = "servers";
     private static final String THEFT = "theft";
     private static final String POPULARITY = "popularity";
 
@@ -84,7 +85,10 @@ record Losses(
                         edition(publish.title().id()));
             case Command.Publish publish ->
                 List.of(listing(publish.title().name()), edition(publish.title().id()));
-            case Command.Unpublish(String name) -> List.of(listing(name));
+            case Command.Unpublish(String name) -> List.of(listing(name), removal(name));
+            case Command.Gone(String name, boolean isPurge) ->
+                List.of(isPurge ? purge(name) : listing(name), removal(name));
+            case Command.Apply _, Command.ApplyMoving _ -> List.of(SERVERS);
             case Command.SetPopularity _ -> List.of(POPULARITY);
             case Command.End(int title) -> List.of(end(title));
             case Command.RevokeAll(List<Long> homes, boolean _) ->
@@ -196,6 +200,14 @@ record Losses(
                 .collect(Collectors.toSet());
     }
 
+    boolean isUnpublishedSince(String name, long since) {
+        return changedIn.getOrDefault(removal(name), 0L) >= since;
+    }
+
+    boolean isAppliedSince(long since) {
+        return changedIn.getOrDefault(SERVERS, 0L) >= since;
+    }
+
     boolean isPublishedSince(int title, long since) {
         return changedIn.getOrDefault(edition(title), 0L) >= since;
     }
@@ -240,6 +252,10 @@ record Losses(
 
     private static String listing(String name) {
         return "listing " + name;
+    }
+
+    private static String removal(String name) {
+        return "removal " + name;
     }
 
     private static String end(int title) {

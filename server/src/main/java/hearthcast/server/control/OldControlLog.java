@@ -110,6 +110,7 @@ public final class OldControlLog implements StateMachine {
                             cap.seats(),
                             cap.needs(),
                             cap.surpluses(),
+                            cap.leavers(),
                             0));
         }
     }

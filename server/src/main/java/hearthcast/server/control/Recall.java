@@ -104,7 +104,10 @@ final class Recall implements AutoCloseable {
             settings = newest.settings();
         }
         for (Map.Entry<Server, ServerStatus> answer : survey.answers().entrySet()) {
-            if (answer.getValue().sum(Rollout.VERSION) > (double) heard) {
+            long theirs = (long) answer.getValue().sum(Rollout.VERSION);
+            // A lower version may have what an earlier restore lost.
+            if (theirs > heard
+                    || settings.gaps().stream().anyMatch(gap -> theirs > gap.heard() && theirs < gap.resumedIn())) {
                 unheard.add(answer.getKey());
             }
         }
@@ -191,26 +194,35 @@ final class Recall implements AutoCloseable {
         if (were.isEmpty()) {
             return were;
         }
-        List<Server> listed = view.settings().spec().servers().stream()
-                .filter(server -> were.stream().anyMatch(server::isSameAs))
-                .collect(Collectors.toCollection(ArrayList::new));
         long resumedIn =
                 view.settings().gaps().stream().mapToLong(Gap::resumedIn).max().orElse(0);
+        // The restored directory may be from before a server was added, so only the operator can leave one out.
+        List<Server> kept = log.state().losses().isAppliedSince(resumedIn)
+                ? view.settings().spec().servers()
+                : servers(cluster.specNow(), view.settings());
+        List<Server> listed = kept.stream()
+                .filter(server -> mayBeAmong(server, were))
+                .collect(Collectors.toCollection(ArrayList::new));
         ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, listed, TIMEOUT);
         long newest = Objects.requireNonNullElse(log.state().view(), view).version();
         survey.answers().forEach((server, status) -> {
             long version = (long) status.sum(Rollout.VERSION);
             if (version >= resumedIn && version <= newest) {
-                listed.remove(server);
+                listed.removeIf(server::isSameAs);
             }
         });
-        List<Server> heard = were.stream()
-                .filter(server -> listed.stream().noneMatch(server::isSameAs))
-                .toList();
+        List<Server> heard =
+                were.stream().filter(server -> !mayBeAmong(server, listed)).toList();
         if (!heard.isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.Heard(heard));
         }
         return listed;
+    }
+
+    /** A server may be renumbered at its address, or take its name and its disk to another. */
+    private static boolean mayBeAmong(Server server, List<Server> others) {
+        return others.stream()
+                .anyMatch(other -> other.isSameAs(server) || other.name().equals(server.name()));
     }
 
     /** For a server or home that was away when control resumed. */
@@ -272,7 +284,11 @@ final class Recall implements AutoCloseable {
 
     /** Servers may have been added or moved since these were made, so this host's own file counts too. */
     private List<Server> servers(ServerSettings settings) {
-        return Stream.of(configured, settings.spec())
+        return servers(configured, settings);
+    }
+
+    private static List<Server> servers(ClusterSpec file, ServerSettings settings) {
+        return Stream.of(file, settings.spec())
                 .flatMap(spec -> spec.servers().stream())
                 .filter(server -> server.role() != Role.CONTROL)
                 .distinct()

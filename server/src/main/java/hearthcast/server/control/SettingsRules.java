@@ -52,7 +52,11 @@ final class SettingsRules {
                     split = split.move(origin.index(), version);
                 }
                 ServerSettings reshaped = reshape(old.with(split), spec, version);
-                yield reshaped.with(reshaped.cap().withRetiredStopped());
+                CapSplit freed = reshaped.cap().withRetiredStopped();
+                for (String scheduler : reshaped.cap().leavers().keySet()) {
+                    freed = freed.hasLeft(scheduler, version, version);
+                }
+                yield reshaped.with(freed);
             }
             case Command.SetLookups(Map<String, List<String>> found) -> old.withLookups(found);
             case Command.Rotate(List<Rotation> all) -> {
@@ -84,7 +88,7 @@ final class SettingsRules {
                         .review(found.absent(), found.back(), found.expired(), version)
                         .withoutSurpluses(found.lapsed()));
             case Command.ConfirmDirectoryShare(String scheduler, long stored) ->
-                old.with(old.cap().confirm(scheduler, stored));
+                old.with(old.cap().confirm(scheduler, stored).hasLeft(scheduler, stored, version));
             case Command.NeedDirectoryShare(String scheduler, long bytesPerS) ->
                 old.with(old.cap().need(scheduler, bytesPerS, version));
             case Command.ShareCapWithDirectory() ->

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,8 @@ public final class DirectorySupply {
     private volatile @Nullable BooleanSupplier hearsAllSchedulers;
 
     /** Control's own. Callers are turned away while {@code isCurrent} is false. */
-    public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent) {
-        this(trust, isCurrent, () -> 0, listing -> listing.settings().cap().ofControlReplica(), new Outlet(_ -> {}));
+    public DirectorySupply(TrustStore trust, BooleanSupplier isCurrent, LongConsumer meter) {
+        this(trust, isCurrent, () -> 0, listing -> listing.settings().cap().ofControlReplica(), new Outlet(meter));
     }
 
     DirectorySupply(

@@ -535,6 +535,13 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         Thread.sleep(SHARE_SETTLES);
         Listing now = listing();
         CapSplit split = now.settings().cap();
+        CapSplit.Share left = split.leavers().get(me.hostAndPort());
+        if (left != null) {
+            tellControl(
+                    CONFIRM_SHARE + "?scheduler=" + AdminClient.encode(me.hostAndPort()),
+                    version,
+                    left.loweredInVersion());
+        }
         boolean isRetired =
                 me.role() == Role.ORIGIN && split.tenure(me.index()).retiredAt().equals(me.hostAndPort());
         Server listed = listedAs(now).orElse(isRetired ? me : null);

@@ -6,7 +6,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.cap.ShareLease;
-import hearthcast.transport.net.BootClock;
+import hearthcast.transport.net.KernelClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,12 +54,12 @@ public final class OriginShare {
         seat = seatUnder.apply(settings);
         me = listed;
         isListed = settings.cap().admits(listed.index(), seat);
-        lease = new ShareLease<>(listed.index(), settings.capTable(), BootClock.nowUs());
+        lease = new ShareLease<>(listed.index(), settings.capTable(), KernelClock.sinceBootUs());
     }
 
     /** What this origin may send at this moment. */
     public synchronized long bytesPerS() {
-        return isListed ? lease.bytesPerS(BootClock.nowUs()) : 0;
+        return isListed ? lease.bytesPerS(KernelClock.sinceBootUs()) : 0;
     }
 
     /** The one listener runs several times a second, and whenever a grantor answers. */
@@ -69,11 +69,11 @@ public final class OriginShare {
 
     /** While the origin takes no requests, the others get its share. */
     public synchronized void lend(boolean on) {
-        lease.lend(on, BootClock.nowUs());
+        lease.lend(on, KernelClock.sinceBootUs());
     }
 
     synchronized boolean standsBack() {
-        return lease.standsBack(BootClock.nowUs());
+        return lease.standsBack(KernelClock.sinceBootUs());
     }
 
     String seat() {
@@ -87,15 +87,15 @@ public final class OriginShare {
         if (listed != null && isListed) {
             me = listed;
         }
-        lease.follow(settings.capTable(), BootClock.nowUs());
+        lease.follow(settings.capTable(), KernelClock.sinceBootUs());
     }
 
     synchronized boolean mayConfirm() {
-        return lease.mayConfirm(BootClock.nowUs());
+        return lease.mayConfirm(KernelClock.sinceBootUs());
     }
 
     synchronized ShareLease.Leave answer(LeaseCalls.Call call) {
-        return lease.onRenewal(call.origin(), call.termsVersion(), call.binding(), BootClock.nowUs());
+        return lease.onRenewal(call.origin(), call.termsVersion(), call.binding(), KernelClock.sinceBootUs());
     }
 
     /** One turn of a background loop. */
@@ -106,7 +106,7 @@ public final class OriginShare {
     }
 
     private synchronized List<ShareLease.Renewal<Server>> poll() {
-        return isListed ? lease.poll(BootClock.nowUs()) : List.of();
+        return isListed ? lease.poll(KernelClock.sinceBootUs()) : List.of();
     }
 
     /** One call at a time to each grantor, so that the work does not grow as they slow down. */

@@ -4,6 +4,7 @@ import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.protocol.TokenBucket;
+import hearthcast.transport.net.KernelClock;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -13,7 +14,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
@@ -95,7 +95,7 @@ final class Outlet {
 
     /** {@code meter} is told of all bytes before they are sent, by one thread at a time. */
     Outlet(LongConsumer meter) {
-        this(() -> TimeUnit.NANOSECONDS.toMicros(System.nanoTime()), meter);
+        this(KernelClock::unslewedUs, meter);
     }
 
     /** Bytes count as sent at the clock's last reading before {@code meter} is told of them. */

@@ -94,6 +94,21 @@ public enum Format {
     /** WebVTT's other blocks, which count only where a file opens with them. */
     private static final Pattern WEBVTT_BLOCK = Pattern.compile("NOTE(?:\\s|\\z)|(?:STYLE|REGION)[ \\t]*+\\R");
 
+    /** The first sample of a fragment, in TTML or WebVTT (ISO/IEC 14496-30). */
+    private static final Pattern BOXED_SUBTITLES =
+            Pattern.compile("(?s)mdat(?:.{4}vtt[cea]|(?:\\xef\\xbb\\xbf)?+\\s*+<(?:\\?xml|!--|tt))");
+
+    /** Of a whole file, or of the subtitles that are in it. */
+    public static Format ofContent(byte[] file) {
+        Format own = of(file, true);
+        return own == CONTAINER
+                        && BOXED_SUBTITLES
+                                .matcher(new String(file, 0, Math.min(file.length, MAX_HEAD_BYTES), ISO_8859_1))
+                                .find()
+                ? SUBTITLES
+                : own;
+    }
+
     /** By a file's first bytes. {@code isWhole} is false if it may go on after them. */
     public static Format of(byte[] head, boolean isWhole) {
         return of(head, isWhole, true);

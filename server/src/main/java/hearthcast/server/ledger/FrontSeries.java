@@ -29,6 +29,7 @@ final class FrontSeries {
                 counter("ledger_receipts_repeated", "Receipts acknowledged again, and not credited again.");
             case RECEIPTS_REJECTED -> counter("ledger_receipts_rejected", "Receipts that were not genuine.");
             case RECEIPTS_EXPIRED -> counter("ledger_receipts_expired", "Receipts too old to judge.");
+            case SENT_BYTES -> counter("ledger_egress_bytes", "Bytes sent to boxes, with headers.");
         };
     }
 }

@@ -1,9 +1,7 @@
 package hearthcast.server.ledger;
 
-import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Ancestry;
-import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
@@ -11,11 +9,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** The backup that the latest close left in a cluster folder: the only evidence of which leases were paid. */
 final class LatestClose {
@@ -81,20 +77,6 @@ final class LatestClose {
         long[] receipts = {0};
         forEachChunk(group, chunk -> receipts[0] += chunk.receipts());
         return new Ancestry(groups.get(group).forks(), receipts[0]);
-    }
-
-    /** What it left to the next period. */
-    List<Earned> open(int group) {
-        List<Earned> open = new ArrayList<>();
-        forEachChunk(
-                group,
-                chunk -> IntStream.range(0, chunk.size())
-                        .mapToObj(record -> new Account(chunk, record))
-                        .filter(Account::isAccount)
-                        .map(account -> account.in(periods(group).open()))
-                        .filter(earned -> earned.receipts() > 0)
-                        .forEach(open::add));
-        return open;
     }
 
     void forEachChunk(int group, ChunkSource.Use chunks) {

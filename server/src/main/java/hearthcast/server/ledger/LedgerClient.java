@@ -5,7 +5,6 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.process.Health;
 import hearthcast.core.ledger.Balance;
-import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
@@ -161,17 +160,6 @@ public final class LedgerClient implements AutoCloseable {
                 + theirs.names().size();
         for (Records piece : closed.split(LedgerRoutes.MAX_ADOPT_BYTES)) {
             groups.get(group).callAgain(leader -> admin.send(leader, "POST", path, piece.encode()));
-        }
-    }
-
-    /** What a restored group holds open from before its restore. */
-    List<Earned> openAtRestore(int group) throws IOException {
-        Path scratch = Files.createTempFile("hearthcast-accounts-", null);
-        try (InputStream in = new BufferedInputStream(
-                Files.newInputStream(groups.get(group).download(LedgerRoutes.BACKUP, scratch)))) {
-            return new AccountsFormat.Reader(in).preamble().doubt().open();
-        } finally {
-            Files.delete(scratch);
         }
     }
 

@@ -3,6 +3,7 @@ package hearthcast.server.ledger;
 import hearthcast.client.admin.Metrics;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
+import hearthcast.core.ledger.FrontCounter;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -10,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class LedgerMetrics {
     private final Metrics metrics;
     private final List<ReplicaLog> logs = new CopyOnWriteArrayList<>();
+    private final List<Front> fronts = new CopyOnWriteArrayList<>();
 
     LedgerMetrics(Metrics metrics, SharedAccounts accounts) {
         this.metrics = metrics;
@@ -28,7 +30,14 @@ final class LedgerMetrics {
                 () -> (double) logs.stream().mapToLong(ReplicaLog::lagUs).max().orElse(0) / 1e6);
     }
 
+    long sentBytes() {
+        return fronts.stream()
+                .mapToLong(front -> front.counters().get(FrontCounter.SENT_BYTES))
+                .sum();
+    }
+
     void watch(int number, Front front, ReplicaLog log) {
+        fronts.add(front);
         logs.add(log);
         metrics.counters(front.counters(), FrontSeries::of, "front", Integer.toString(number));
     }

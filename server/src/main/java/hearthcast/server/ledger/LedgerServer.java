@@ -12,6 +12,7 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -106,6 +107,7 @@ public final class LedgerServer implements AutoCloseable {
         listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         AdminClient client = own(AdminClient.server(cluster));
+        own(ReplicaEgress.start(client, directory::listing, metrics::sentBytes));
         KeyCensus census = new KeyCensus(directory, client);
         ReplicaLog.Relay relay = (leader, entry) -> client.withTimeout(RELAY_TIMEOUT)
                 .send(

@@ -4,7 +4,6 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Pause;
-import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
 import org.slf4j.LoggerFactory;
 
 /** The closed periods that a cluster folder holds, one file each. They outlast the ledger's memory and its disks. */
@@ -134,23 +132,10 @@ final class PayoutFiles {
                 : Optional.empty();
     }
 
-    boolean holds(String name, int group) {
+    private boolean holds(String name, int group) {
         return has(name)
                 && Archive.PAYOUT.isStamped(cluster, file(name))
                 && Archive.PAYOUT.verify(file(name)).contains(group);
-    }
-
-    /** Whether these periods, which it {@link #holds}, together credited each box with at least so much. */
-    boolean cover(List<String> names, int group, List<Earned> credit) {
-        Long2LongHashMap paid = new Long2LongHashMap(-1);
-        for (String name : names) {
-            Archive.PAYOUT.read(file(name), group, entry -> {
-                BalanceStream.read(
-                        entry, (row, _) -> paid.put(row.box(), paid.getOrDefault(row.box(), 0) + row.bytes()));
-                return group;
-            });
-        }
-        return credit.stream().allMatch(earned -> earned.bytes() <= paid.getOrDefault(earned.box(), 0));
     }
 
     void requireWritable() throws IOException {

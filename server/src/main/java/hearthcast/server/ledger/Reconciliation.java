@@ -17,7 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Tells groups of the periods that were closed after their backups. Credit counts as paid only on the evidence of the
@@ -178,8 +178,14 @@ public final class Reconciliation {
             throw new BadInput(TWICE_RESTORED);
         }
 
-        if (!word.acceptsLoss() && ours.basis().unchecked().isEmpty()) {
-            requirePaid(group, unproven, groups.get(group), adopts ? latest : null);
+        Doubt.Basis basis = ours.basis();
+        if (word.acceptsReplays() && !word.acceptsLoss() && (basis.unchecked().isEmpty() || basis.awaitsLeases())) {
+            requirePaid(
+                    group,
+                    Stream.concat(basis.unchecked().stream(), news.stream())
+                            .filter(name -> !proven.contains(name))
+                            .toList(),
+                    adopts ? latest.history(group) : basis.history());
         }
         Moment ended = lastEnd(group, ours, unproven, hasEvidence ? latest.periods(group) : Periods.NONE);
         Settlement told = new Settlement(
@@ -198,29 +204,19 @@ public final class Reconciliation {
         return news;
     }
 
-    /**
-     * These periods are about to count as having paid all that is open. That takes one that followed from it. A file of 0.5.0 does not
-     * say what it followed, but its rows may be too small.
-     */
-    private void requirePaid(int group, List<String> names, GroupStanding ours, @Nullable LatestClose adopted)
-            throws IOException {
-        if (names.isEmpty() || !names.stream().allMatch(name -> files.holds(name, group))) {
-            return;
-        }
-        Ancestry history = adopted == null ? ours.basis().history() : adopted.history(group);
-        List<BalanceStream.Ending> endings = names.stream()
-                .flatMap(name -> files.ending(name, group).stream())
-                .toList();
-        boolean mayHavePaid = endings.stream().anyMatch(end -> history.isWithin(end.history()))
-                || (endings.size() < names.size()
-                        && files.cover(
-                                names, group, adopted == null ? ledger.openAtRestore(group) : adopted.open(group)));
-        if (!mayHavePaid) {
-            throw new BadInput(files.file(names.getLast())
-                    + " was closed after the restore of another backup, and did not pay all that ledger group "
-                    + group + " holds open: restore that close's " + files.backup()
-                    + " if you have it, or run `hearthcast ledger reconcile --paid "
-                    + names.getLast() + " --accept-loss`, which gives up what only this backup held");
+    /** Once periods close again, these have for good paid all that was open. That takes one which is known to have followed from it. */
+    private void requirePaid(int group, List<String> names, Ancestry history) {
+        if (!names.isEmpty()
+                && history.receipts() > 0
+                && names.stream()
+                        .flatMap(name -> files.ending(name, group).stream())
+                        .noneMatch(end -> history.isWithin(end.history()))) {
+            throw new BadInput("nothing shows that " + String.join(" or ", names) + " paid all that ledger group "
+                    + group
+                    + " held open, and a period that was closed after the restore of another backup has not: copy "
+                    + files.file(names.getLast()) + " and the last close's " + files.backup()
+                    + " into place, or if they are lost, run `hearthcast ledger reconcile --paid " + names.getLast()
+                    + " --accept-replays --accept-loss`, which gives up whatever only this backup held");
         }
     }
 

@@ -1,7 +1,6 @@
 package hearthcast.server.ledger;
 
 import hearthcast.BadInput;
-import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
@@ -11,7 +10,6 @@ import hearthcast.server.bootstrap.Refounding;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -99,13 +97,10 @@ public final class Restore {
     }
 
     private static void checkStopped(ClusterDir cluster, Iterable<Server> replicas) {
-        try (AdminClient client = AdminClient.onlooker(cluster)) {
-            for (Server replica : replicas) {
-                LedgerGroup group = new LedgerGroup(group(replica), cluster.spec(), client, Duration.ZERO);
-                if (group.health().stream().anyMatch(Optional::isPresent)) {
-                    throw new BadInput(
-                            "ledger group " + group(replica) + " is running; stop all three replicas before restoring");
-                }
+        for (Server replica : replicas) {
+            if (Replicas.isAnyRunning(cluster, cluster.spec().ledgerGroup(group(replica)))) {
+                throw new BadInput(
+                        "ledger group " + group(replica) + " is running; stop all three replicas before restoring");
             }
         }
     }

@@ -90,7 +90,7 @@ final class LinkRepair implements Chores.Round {
             for (Title title : now.titles()) {
                 long least = now.leastLinksVersion(title.id());
                 try {
-                    if (least > 0 && store.permit(title.id()).stamp() < least) {
+                    if (least > 0 && store.permit(title.id()).linkStamp() < least) {
                         return "'" + title.name()
                                 + "' was given newer ones; start the origin that has them, or publish it again";
                     }

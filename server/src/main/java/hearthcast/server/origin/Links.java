@@ -16,15 +16,41 @@ import org.jspecify.annotations.Nullable;
 record Links(int title, Permit permit, List<SourceLink> links) {
     /**
      * @param stamp rises with every change, so that origins agree on whose are the newer
+     * @param amends the stamp that a publisher's links gave it, if its headers have been changed since, or 0
      * @param earlier while a title is linked anew, what its older links need, oldest first
      */
     record Permit(
             SourceAccess access,
             long stamp,
 
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            long amends,
+
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
             List<Permit> earlier) {
         static final Permit NONE = new Permit(SourceAccess.NONE, 0, List.of());
+
+        Permit(SourceAccess access, long stamp, List<Permit> earlier) {
+            this(access, stamp, 0, earlier);
+        }
+
+        /** The stamp of the last change to the links themselves. */
+        long linkStamp() {
+            return amends == 0 ? stamp : amends;
+        }
+
+        /** What two origins agree on: the permit of the newer links, with any headers that were given after them. */
+        Permit mergedWith(Permit other) {
+            Permit later = other.stamp > stamp ? other : this;
+            Permit sooner = other.stamp > stamp ? this : other;
+            return later.linkStamp() >= sooner.linkStamp()
+                    ? later
+                    : sooner.amended(later.access.headers(), later.stamp);
+        }
+
+        boolean isNewsTo(Permit other) {
+            return !other.mergedWith(this).equals(other);
+        }
 
         /** A permit that outranks this one, for every link. */
         Permit next(SourceAccess changed) {
@@ -47,8 +73,14 @@ record Links(int title, Permit permit, List<SourceLink> links) {
                     .allMatch(one -> one.access.withHeaders(headers) == null)) {
                 return null;
             }
-            return next(
+            return amended(headers, nextStamp());
+        }
+
+        private Permit amended(List<SourceAccess.Header> headers, long newStamp) {
+            return new Permit(
                     accessWith(headers),
+                    newStamp,
+                    linkStamp(),
                     earlier.stream()
                             .map(old -> new Permit(old.accessWith(headers), old.stamp, List.of()))
                             .toList());
@@ -67,7 +99,11 @@ record Links(int title, Permit permit, List<SourceLink> links) {
         }
 
         private Permit next(SourceAccess changed, List<Permit> kept) {
-            return new Permit(changed, Math.max(stamp + 1, System.currentTimeMillis()), List.copyOf(kept));
+            return new Permit(changed, nextStamp(), List.copyOf(kept));
+        }
+
+        private long nextStamp() {
+            return Math.max(stamp + 1, System.currentTimeMillis());
         }
     }
 
@@ -84,7 +120,7 @@ record Links(int title, Permit permit, List<SourceLink> links) {
     /** Whether the other origin's, for the same keys, would gain anything from these. */
     boolean hasNewerThan(Links other) {
         Map<Long, Long> stamps = other.links.stream().collect(Collectors.toMap(SourceLink::key, SourceLink::stamp));
-        return permit.stamp > other.permit.stamp
+        return permit.isNewsTo(other.permit)
                 || links.stream().anyMatch(link -> link.stamp() > stamps.getOrDefault(link.key(), -1L));
     }
 }

@@ -143,7 +143,7 @@ public final class OnlyCopies {
                 && staying(title).stream()
                         .allMatch(origin -> ask(origin, OriginRoutes.LINKS, title, List.of(), Links.Summary.class)
                                         .permit()
-                                        .stamp()
+                                        .linkStamp()
                                 < least);
     }
 

@@ -267,9 +267,11 @@ public final class OriginClient implements AutoCloseable {
         return !words.isEmpty() && words.stream().allMatch(word -> word.runs().size() > 1);
     }
 
-    /** The same, but one of them had not stopped cleanly. */
+    /** The same, but one of them had not stopped cleanly; or none is in reach, though other origins are. */
     public boolean haveCrashed(int title) throws InterruptedIOException {
-        return wordsIfNoneVouches(title).stream().anyMatch(word -> word.runs().size() == 1);
+        return lacksKeepers(title)
+                || wordsIfNoneVouches(title).stream()
+                        .anyMatch(word -> word.runs().size() == 1);
     }
 
     private List<Fence.Word> wordsIfNoneVouches(int title) throws InterruptedIOException {

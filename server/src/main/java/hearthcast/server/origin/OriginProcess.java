@@ -19,6 +19,7 @@ import hearthcast.daemon.LoopWatch;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Dues;
 import hearthcast.server.directory.OriginShare;
 import hearthcast.server.directory.Seat;
 import hearthcast.server.scheduler.Hosted;
@@ -100,6 +101,7 @@ public final class OriginProcess implements AutoCloseable {
 
     private volatile @Nullable OriginRoutes routes;
     private volatile boolean lending;
+    private final Dues dues = new Dues();
     private volatile long placementBytesPerS;
     private volatile long ableBytesPerS = Long.MAX_VALUE;
     private volatile Set<Title> liveTitles = Set.of();
@@ -181,6 +183,7 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("look for frozen channels", this::checkChannels);
         admin.health("chores", chores::problem);
         report(admin);
+        dues.serve(admin);
         TitleFaults.serve(admin, repair, sources);
         routes = new OriginRoutes(
                 store, directory, peers, repair, partials, own, channels, () -> share() == 0, this::onStored);
@@ -298,7 +301,7 @@ public final class OriginProcess implements AutoCloseable {
         // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
         origin.with(core -> {
             long share = share();
-            long left = core.lessPlacement(share, shrink);
+            long left = core.lessPlacement(share, dues.bytesPerS(Loop.nowUs()), shrink);
             placementBytesPerS = share - left;
             pacer.setCap(left);
         });
@@ -368,8 +371,10 @@ public final class OriginProcess implements AutoCloseable {
                 "origin_granted_bytes_per_second",
                 "The share that its directory gives it.",
                 () -> (double) directory.originCapBytesPerS() / shrink);
-        metrics.gauge("origin_placement_bytes_per_second", "What it leaves of its share for placement.", () ->
-                (double) placementBytesPerS);
+        metrics.gauge(
+                "origin_placement_bytes_per_second",
+                "What it leaves of its share for placement, enrolment and receipts.",
+                () -> (double) placementBytesPerS);
         metrics.counter("origin_egress_bytes", "Bytes sent, with headers, manifests and datagrams.", pacer::paidBytes);
         metrics.gauge(
                 "origin_able_bytes_per_second",

@@ -281,8 +281,9 @@ final class OriginStore implements AutoCloseable {
 
     void takeNewer(int title, Links.Permit theirs) throws IOException {
         synchronized (titleLock(title)) {
-            if (theirs.stamp() > permit(title).stamp()) {
-                links.write(title, theirs);
+            Links.Permit own = permit(title);
+            if (theirs.isNewsTo(own)) {
+                links.write(title, own.mergedWith(theirs));
             }
         }
     }

@@ -169,7 +169,7 @@ final class Sources {
     private static boolean isNews(Links theirs, Links mine) {
         return !theirs.links().isEmpty()
                 && (mine.links().isEmpty()
-                        || theirs.permit().stamp() > mine.permit().stamp()
+                        || theirs.permit().isNewsTo(mine.permit())
                         || theirs.links().getFirst().stamp()
                                 > mine.links().getFirst().stamp());
     }

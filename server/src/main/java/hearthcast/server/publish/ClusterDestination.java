@@ -459,6 +459,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     /** Through control, which reaches origins that are down, and never discards an edition that has been committed. */
     @Override
     public void discard(int title) throws IOException {
+        written = written == title ? -1 : written;
         control.discard(title);
     }
 

@@ -87,7 +87,7 @@ public interface Destination {
     /** Takes that back. Not safe to repeat. */
     void standDown(int title) throws IOException;
 
-    /** Whether a live edition's keepers in reach have all restarted, and not all cleanly, so that nobody can claim it. */
+    /** Whether a live edition's keepers are all down, or those in reach have all restarted and not all cleanly, so that nobody can claim it. */
     boolean haveKeepersCrashed(int title) throws IOException;
 
     /** How many control has counted, up to this call. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * journal/live-programmes.md.
  */
 final class Leap {
+
     /** More than a day of one-second segments. */
     private static final int SEGMENTS = 100_000;
 

@@ -106,6 +106,7 @@ public final class LiveChannel {
     private @Nullable LiveStart starting;
 
     private @Nullable EndCheck endCheck;
+    private @Nullable Remake remake;
 
     /** Looks at the encoder while this publisher waits. */
     private LiveSource lookout;
@@ -262,6 +263,10 @@ public final class LiveChannel {
     }
 
     private void publish(long nowMs) throws IOException {
+        if (remake != null) {
+            state = remake.poll(nowMs) ? state : State.ENDED;
+            return;
+        }
         Title next = successor;
         if (next != null) {
             if (stream.prepare(nowMs) && stream.hasNews(nowMs)) {
@@ -271,7 +276,12 @@ public final class LiveChannel {
             return;
         }
         try {
-            state = stream.poll(destination, nowMs, () -> mayEnd(nowMs)) ? state : State.ENDED;
+            if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
+                remake = stream.hasDroppedPast()
+                        ? new Remake(destination, stream, new LiveStream(input, 0, env, notices), notices, nowMs)
+                        : null;
+                state = remake == null ? State.ENDED : state;
+            }
             endCheck = stream.isEnding(nowMs) ? endCheck : null;
             doubtedMs = Long.MAX_VALUE;
         } catch (TermUnknown e) {
@@ -349,7 +359,7 @@ public final class LiveChannel {
     private void followCatalogue(long nowMs) {
         Listed news = listed;
         Title mine = title;
-        if (news == null || idOf(news.asked) != idOf(mine) || (mine == null && !standby)) {
+        if (news == null || remake != null || idOf(news.asked) != idOf(mine) || (mine == null && !standby)) {
             return;
         }
         Title current = news.current;
@@ -413,6 +423,7 @@ public final class LiveChannel {
 
     /** The encoder first gets the usual time to return, as with the next event. */
     private void leaveRecording(long nowMs) {
+        tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
         if (stream.isEnding(nowMs)) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
             state = State.ENDED;
@@ -443,7 +454,11 @@ public final class LiveChannel {
             return false;
         }
         readyMs = Math.min(readyMs, nowMs);
-        if (!begun && listed != null && nowMs - readyMs >= START_GRACE_MS) {
+        Listed news = listed;
+        boolean isDue = !begun && news != null && nowMs - readyMs >= START_GRACE_MS;
+        if (isDue && news != null && news.current != null && !lookout.isSeenToRun()) {
+            tellOnce(LiveStart.waitsToReplace(name));
+        } else if (isDue) {
             stream = newStream();
             begun = true;
             sinceMs = nowMs;

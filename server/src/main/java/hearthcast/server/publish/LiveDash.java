@@ -102,6 +102,11 @@ final class LiveDash implements LiveManifest {
         return sightedMs;
     }
 
+    @Override
+    public boolean isSeenToRun() {
+        return sightedMs != NEVER || timeline.edge().isClocked();
+    }
+
     /** Where only the clock lists segments, those up to the players' last are passed over whoever made them. */
     @Override
     public boolean continuesAdopted() {

@@ -38,8 +38,11 @@ final class LiveEdge {
 
     private long endMs = Mpd.ENDLESS;
 
-    /** How often that has moved on. Some packagers state how far they have got, which is no end. */
+    /** How often in a row that has moved on with the segments. Some packagers state how far they have got, which is no end. */
     private int postponements;
+
+    /** How far the segments went when it last did. */
+    private long postponedAtMs;
 
     private boolean isObserved;
 
@@ -114,9 +117,10 @@ final class LiveEdge {
     void onListed(Mpd mpd, Function<Period, SourcePeriod> sources, int segmentMs, long nowMs) {
         isClocked = mpd.timed().stream().anyMatch(Representation::isOpenEnded);
         isObserved &= !isClocked;
-        long statedMs = mpd.endMs();
-        postponements += statedMs > endMs ? 1 : 0;
-        endMs = statedMs;
+        boolean isPostponed = mpd.endMs() > endMs;
+        postponements += isPostponed ? 1 : 0;
+        endMs = mpd.endMs();
+
         List<End> listed = new ArrayList<>();
         for (Representation one : mpd.paced()) {
             List<Slot> slots = one.isOpenEnded() ? List.of() : one.liveSlots(Long.MIN_VALUE, 0);
@@ -153,6 +157,12 @@ final class LiveEdge {
                     .max()
                     .ifPresent(wrappedMs -> observe(wrappedMs, nowMs));
             reached(nowMs).stream().max(Long::compare).ifPresent(edgeMs -> observe(edgeMs, nowMs));
+        }
+        long madeMs = isClocked ? elapsedMs() : listedMs(nowMs);
+        postponedAtMs = isPostponed ? madeMs : postponedAtMs;
+        // Where the clock lists the segments, they will reach the end without another word from the packager.
+        if ((isClocked ? endMs : madeMs) > postponedAtMs + segmentMs * 3L / 2) {
+            postponements = 0;
         }
     }
 

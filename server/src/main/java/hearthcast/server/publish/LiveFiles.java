@@ -42,6 +42,9 @@ final class LiveFiles {
     /** As large as can be stored, since a rung whose segment is split falls out of step with the others. */
     static final int MAX_PIECE_BYTES = Manifest.MAX_SEGMENT_BYTES;
 
+    /** A version that no file gets. */
+    static final int NO_VERSION = 999_999_999;
+
     /** However short the playlist, a player that was paused this long can carry on. */
     private static final long LEAST_RETENTION_MS = 120_000;
 
@@ -223,6 +226,10 @@ final class LiveFiles {
 
     synchronized int nextSequence(int track) {
         return nextSequence[track];
+    }
+
+    synchronized boolean has(String path) {
+        return newestVersions.containsKey(path);
     }
 
     /** By the index's name. */

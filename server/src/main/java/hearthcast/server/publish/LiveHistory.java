@@ -1,6 +1,7 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.LiveTrack.Taken;
 import hearthcast.server.publish.PackageFiles.Content;
@@ -8,6 +9,7 @@ import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Rendition.Segment;
 import hearthcast.server.source.HttpSource.Stat;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a long window that a live playlist already had when its programme began here. The edge must not wait for hours
@@ -42,9 +45,13 @@ final class LiveHistory {
      * @param number the encoder's
      * @param listedAs the players' number
      * @param sequence its place on the track, if that is free
-     * @param segment as players have been promised it
+     * @param file as players have been promised it
      */
-    record Owed(long number, long listedAs, int sequence, Segment segment) {}
+    record Owed(
+            long number,
+            long listedAs,
+            int sequence,
+            @Nullable Reference file) {}
 
     /** By the players' numbers, the stretch in which segments without content are still to come, and so are no gaps. */
     record Promises(long first, long last) {
@@ -111,12 +118,47 @@ final class LiveHistory {
                 .mapToObj(number -> taken.getFirst()
                         .gapBefore((int) (taken.getFirst().number - number), listed.get((int) (number - first))))
                 .toList();
+        Map<URI, String> prefixes = prefixesOfNamesakes(first, listed);
         owe(
                 earlier.stream()
-                        .map(one -> new Owed(one.number, one.number, one.sequence, one.segment))
+                        .map(one -> new Owed(one.number, one.number, one.sequence, promise(one, prefixes)))
                         .toList(),
                 taken);
         return Stream.concat(earlier.stream(), taken.stream()).toList();
+    }
+
+    /**
+     * Files that differ only in their queries share a path, and get their versions as they are read. A promise cannot wait for
+     * that, so its name begins with its track and the number of its file's first segment. Its namesakes may be in other playlists.
+     */
+    private Map<URI, String> prefixesOfNamesakes(long first, List<Segment> listed) {
+        Map<String, Map<URI, String>> byPath = new HashMap<>();
+        for (int i = 0; i < listed.size(); i++) {
+            Reference file = listed.get(i).reference();
+            if (file != null && file.url() != null) {
+                byPath.computeIfAbsent(file.path(), _ -> new HashMap<>())
+                        .putIfAbsent(file.url(), "hearthcast-" + track.track() + "-" + (first + i) + "-");
+            }
+        }
+        Map<URI, String> prefixes = new HashMap<>();
+        byPath.forEach((path, files) -> {
+            boolean mayBeChosen =
+                    TrackLayout.hasOwnNames(path) && files.keySet().stream().anyMatch(url -> url.getRawQuery() != null);
+            if (files.size() > 1 || mayBeChosen) {
+                prefixes.putAll(files);
+            }
+        });
+        return prefixes;
+    }
+
+    private @Nullable Reference promise(Taken earlier, Map<URI, String> prefixes) {
+        Reference file = earlier.segment.reference();
+        String prefix = file == null ? null : prefixes.get(file.url());
+        if (file == null || prefix == null) {
+            return file;
+        }
+        window.prefix(earlier.number, prefix);
+        return file.prefixed(prefix);
     }
 
     /**
@@ -149,7 +191,7 @@ final class LiveHistory {
 
     /** A restarted encoder writes other pictures under the old names. */
     void giveUp() {
-        owed.stream().flatMap(one -> Stream.ofNullable(one.segment.reference())).forEach(title.files::spend);
+        owed.stream().flatMap(one -> Stream.ofNullable(one.file)).forEach(title.files::spend);
         owed.clear();
         tellOwed();
     }
@@ -191,7 +233,7 @@ final class LiveHistory {
             if (file != null && content != null && isSound(file, content)) {
                 track.compare(one.sequence, segment, content.bytes());
                 // A new session may have another name for it than players were given.
-                Reference promised = Objects.requireNonNullElse(one.segment.reference(), file);
+                Reference promised = Objects.requireNonNullElse(one.file, file);
                 window.fill(
                         one.listedAs, title.files.placeEarlier(promised, content.bytes(), track.track(), one.sequence));
                 bytes += content.bytes().length;

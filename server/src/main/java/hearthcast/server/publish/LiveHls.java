@@ -7,6 +7,7 @@ import hearthcast.server.publish.LiveFiles.Placed;
 import hearthcast.server.publish.LivePlaylist.Standing;
 import hearthcast.server.publish.Playlist.Item;
 import hearthcast.server.publish.Reference.Kind;
+import hearthcast.server.publish.Rendition.Grade;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -244,7 +245,8 @@ final class LiveHls implements LiveManifest {
             sessionFiles.forEach(title.files::listInTop);
             boolean known = tracks().stream().allMatch(one -> one.track() < listedTracks);
             if (offered.isEmpty() || (known && isReady(true))) {
-                offered = multivariant.without(this::isUnplayable).text();
+                offered =
+                        multivariant.without(item -> isUnplayable(item, ended)).text();
             }
         }
         LivePlaylist lone = media.get(top.file().path());
@@ -390,6 +392,25 @@ final class LiveHls implements LiveManifest {
         return playlist;
     }
 
+    /** Whether it never ended, and another rung of its ladder went on to the end. */
+    private boolean isOutlived(LivePlaylist playlist) {
+        Grade own = playlist.track().grade();
+        return own != null
+                && !playlist.standing().isEnded()
+                && listed.stream()
+                        .filter(other -> other.standing().isEnded()
+                                && other.hasSegments()
+                                && wentFurther(other.standing(), playlist.standing()))
+                        .flatMap(other -> Stream.ofNullable(other.track().grade()))
+                        .anyMatch(other -> other.ladder().equals(own.ladder()));
+    }
+
+    private boolean wentFurther(Standing end, Standing other) {
+        return end.sightedMs() == NEVER
+                ? end.newest() > other.newest()
+                : end.sightedMs() - segmentMs() * 3L / 2 > other.sightedMs();
+    }
+
     private boolean isInUse(int track) {
         return listed.stream().anyMatch(one -> one.track().track() == track);
     }
@@ -399,9 +420,10 @@ final class LiveHls implements LiveManifest {
                 || multivariant.items().stream().anyMatch(item -> item.line().isUri() && item.lists(playlist.path()));
     }
 
-    private boolean isUnplayable(Item item) {
+    /** A variant that died stays while it may return, since players read the top playlist once. With an end, it would pass for all there was. */
+    private boolean isUnplayable(Item item, boolean ended) {
         LivePlaylist playlist =
                 item.reference() == null ? null : media.get(item.reference().path());
-        return item.line().isUri() && playlist != null && !playlist.hasSegments();
+        return item.line().isUri() && playlist != null && (!playlist.hasSegments() || (ended && isOutlived(playlist)));
     }
 }

@@ -25,6 +25,11 @@ interface LiveManifest {
     /** When a segment was last seen to appear, or {@link #NEVER}. Those of the first listing may be of any age. */
     long sightedMs();
 
+    /** Otherwise all that it lists may be left over from an encoder that has died. */
+    default boolean isSeenToRun() {
+        return sightedMs() != NEVER;
+    }
+
     /** Whether all that it would take is known to follow what players have had from another publisher. */
     boolean continuesAdopted();
 

@@ -100,6 +100,10 @@ final class LiveSource {
                 .orElse(LiveManifest.NEVER);
     }
 
+    boolean isSeenToRun() {
+        return manifests.values().stream().anyMatch(LiveManifest::isSeenToRun);
+    }
+
     /** Why some of it cannot be read, if so. */
     @Nullable
     RuntimeException problem() {

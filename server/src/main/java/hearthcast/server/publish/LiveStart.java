@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.Predecessor;
@@ -56,6 +57,10 @@ final class LiveStart {
         this.notices = notices;
     }
 
+    static String waitsToReplace(String name) {
+        return name + " stays as it is until the encoder makes a segment";
+    }
+
     LiveStream stream() {
         return stream;
     }
@@ -63,20 +68,25 @@ final class LiveStart {
     /** Call when {@link #stream} is ready. Whether it has only repeated the recording so far. If not, it may now be another stream. */
     boolean repeatsRecording(long nowMs) throws IOException {
         if (!hasSoughtRecording) {
-            recording = stream.source().hasEnded() ? findRecording() : null;
+            Recording found = findRecording();
+            recording = found != null && (stream.source().hasEnded() || mayBeLeftOver(found)) ? found : null;
             hasSoughtRecording = true;
         }
         Recording last = recording;
         if (last == null) {
             return false;
         }
-        boolean repeats = stream.source().hasEnded();
+        boolean repeats = stream.source().hasEnded() || mayBeLeftOver(last);
         last.meet(stream.dropTaken());
-        if (repeats && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
+        if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
             finishesEvent = last.isOfSameEvent();
             repeats = finishesEvent
                     && last.hasEnded()
                     && !(stream.isEnding(nowMs) && last.gainsByReplacement(destination));
+            if (repeats && stream.isEnding(nowMs) && last.differsEarlier()) {
+                throw new BadInput("the encoder has the last segment of " + name
+                        + "'s recording, but others before it. To replace the recording, unpublish it first.");
+            }
         }
         if (!repeats) {
             recording = null;
@@ -85,13 +95,21 @@ final class LiveStart {
         return repeats;
     }
 
+    /** An encoder, or one of its streams, may have died without an end. */
+    private boolean mayBeLeftOver(Recording last) {
+        return !stream.source().isSeenToRun()
+                && stream.source().tracks().stream().anyMatch(last::hasSomeOf);
+    }
+
     private @Nullable Recording findRecording() throws IOException {
         Title title = destination.currentNow(name);
         if (title == null || !title.live()) {
             return null;
         }
         TitleIndex index = LiveStream.readIndex(destination, destination.newest(title.id()));
-        isEndHidden = (index == null || !index.hasEnded()) && !destination.isCurrentAtAllKeepers(title.id());
+        isEndHidden = stream.source().hasEnded()
+                && (index == null || !index.hasEnded())
+                && !destination.isCurrentAtAllKeepers(title.id());
         return index != null
                         && (index.hasEnded() || isAbandoned(index))
                         && index.playlists().keySet().containsAll(stream.entries())

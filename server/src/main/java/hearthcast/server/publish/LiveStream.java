@@ -179,14 +179,7 @@ public final class LiveStream {
                 throw Objects.requireNonNullElse(
                         problem(), new BadInput(entries().getFirst() + " lists no segments"));
             }
-            int id = destination.newTitleId(name);
-            List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
-            Title title =
-                    new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
-            listing = new LiveListing(title, env.background(), live.notices);
-            changedAtMs = nowMs;
-            trimmedAtMs = nowMs;
-            sentAtMs = nowMs;
+            begin(destination, name, nowMs);
         }
         if (published.isEmpty()) {
             snapshot(nowMs);
@@ -200,6 +193,34 @@ public final class LiveStream {
         destination.awaitPlayers();
         isListed = true;
         return listing().title();
+    }
+
+    /** Gives a new programme its edition, and returns the id. Polls then send to that, though nobody can see it yet. */
+    int begin(Destination destination, String name, long nowMs) throws IOException {
+        int id = destination.newTitleId(name);
+        List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
+        Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
+        listing = new LiveListing(title, env.background(), live.notices);
+        changedAtMs = nowMs;
+        trimmedAtMs = nowMs;
+        sentAtMs = nowMs;
+        return id;
+    }
+
+    /** Its edition, with the tracks as they are now. */
+    Title described() {
+        Title title = listing().title();
+        return title.withTracks(LiveListing.describe(live.tracks(), tracks(), title.tracks()));
+    }
+
+    Recording recording() {
+        return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
+    }
+
+    /** Whether the encoder still lists segments that a leap or a late start kept from players. */
+    boolean hasDroppedPast() {
+        return live.notes.containsKey(Remake.LATE_NOTE)
+                || (live.notes.containsKey(Remake.LEAP_NOTE) && !live.shortened.isEmpty());
     }
 
     boolean hasEdition() {
@@ -217,6 +238,10 @@ public final class LiveStream {
         TitleIndex index = from.index();
         lastIndex = index;
         offeredIndex = index;
+        live.notes.compute(
+                Remake.LEAP_NOTE,
+                (note, _) -> from.leap() != null ? "" : index.notes().get(note));
+        live.notes.compute(Remake.LATE_NOTE, (note, _) -> index.notes().get(note));
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {

@@ -221,6 +221,7 @@ final class LiveTimeline {
         long mostMs = players.periods().isEmpty() ? LiveBacklog.MOST_AT_START_MS : LiveBacklog.MOST_MS;
         if (!edge.isOver(mpd, nowMs) && edgeMs - takenMs > mostMs) {
             floorMs = edgeMs - LiveBacklog.KEPT_MS;
+            players.onSkipTo(floorMs);
             sources.values().forEach(source -> source.floorMs = floorMs);
         }
     }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,6 +49,9 @@ final class LiveTitle {
 
     /** What the manifests that were last rendered leave for a successor. */
     final Map<String, String> notes = new ConcurrentHashMap<>();
+
+    /** The paths of the playlists that players get fewer segments of than the encoder has listed. */
+    final Set<String> shortened = ConcurrentHashMap.newKeySet();
 
     /** Whether its source has given an older playlist between two newer ones. */
     volatile boolean hasMirrors;

@@ -73,15 +73,16 @@ final class LiveWindow {
     /** A line with its final URI, and the bytes behind that. */
     record Listed(PlaylistLine line, @Nullable Placed placed) {
         static Listed of(PlaylistLine line, @Nullable Placed placed) {
+            return new Listed(withVersion(line, placed == null ? 0 : placed.version()), placed);
+        }
+
+        private static PlaylistLine withVersion(PlaylistLine line, int version) {
             String uri = line.uri();
-            if (uri == null
-                    || placed == null
-                    || placed.version() == 0
-                    || PublishedNames.VERSION.matcher(uri).find()) {
-                return new Listed(line, placed);
-            }
-            String version = TrackLayout.VERSION_PARAMETER + "=" + placed.version();
-            return new Listed(line.withUri(Uris.withQuery(uri, version)), placed);
+            return uri == null
+                            || version == 0
+                            || PublishedNames.VERSION.matcher(uri).find()
+                    ? line
+                    : line.withUri(Uris.withQuery(uri, TrackLayout.VERSION_PARAMETER + "=" + version));
         }
     }
 
@@ -146,6 +147,9 @@ final class LiveWindow {
     /** By the players' number, the promised segments that the next update gives their content. */
     private final Map<Long, Placed> filled = new HashMap<>();
 
+    /** By the encoder's number, what begins the names of some that the next update promises. */
+    private final Map<Long, String> prefixes = new HashMap<>();
+
     private Promises promises = Promises.NONE;
     /** Those of the last update. */
     private Promises shownPromises = Promises.NONE;
@@ -197,6 +201,10 @@ final class LiveWindow {
         filled.put(sequence, placed);
     }
 
+    synchronized void prefix(long number, String prefix) {
+        prefixes.put(number, prefix);
+    }
+
     /** Others that have not come are gaps from the next {@link #update} on. */
     synchronized void promise(Promises now) {
         promises = now;
@@ -224,7 +232,7 @@ final class LiveWindow {
                 int at = after == null || after.track() < TrackLayout.FIRST_MEDIA_TRACK
                         ? -1
                         : after.sequence() - (int) (afterSequence - entry.sequence);
-                owed.add(new LiveHistory.Owed(next, entry.sequence, at, entry.segment));
+                owed.add(new LiveHistory.Owed(next, entry.sequence, at, entry.segment.reference()));
             }
         }
         return owed.reversed();
@@ -342,6 +350,8 @@ final class LiveWindow {
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
         bound();
+        boolean isShortened = !isBounded && carried.size() + run.size() < until - first;
+        var _ = isShortened ? title.shortened.add(source.path()) : title.shortened.remove(source.path());
         return reading.seam;
     }
 
@@ -781,11 +791,32 @@ final class LiveWindow {
                     List.copyOf(state.values()),
                     mapKeys,
                     List.of(),
-                    Listed.of(item.line(), fresh.get(sourceSequence)),
+                    uriOf(item),
                     item.segment(),
                     date(item, count));
             restarted = false;
             return before;
+        }
+
+        /** One without content must not lead to another's, for not every player heeds a gap. */
+        private Listed uriOf(Item item) {
+            Placed placed = fresh.get(sourceSequence);
+            Reference file = item.reference();
+            String prefix = prefixes.remove(sourceSequence);
+            if (prefix != null) {
+                return new Listed(
+                        item.line()
+                                .withUri(Reference.prefixed(
+                                        Uris.path(item.line().text().strip()), prefix)),
+                        null);
+            }
+            return placed == null
+                            && file != null
+                            && file.isWhole()
+                            && !promises.cover(sourceSequence)
+                            && title.files.has(file.path())
+                    ? new Listed(Listed.withVersion(item.line(), LiveFiles.NO_VERSION), null)
+                    : Listed.of(item.line(), placed);
         }
 
         private @Nullable Instant date(Item item, long discontinuities) {

@@ -3,14 +3,13 @@ package hearthcast.server.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.client.hls.MpdPeriods;
 import hearthcast.server.publish.PackageFiles.Content;
 import hearthcast.server.source.Urls;
 import java.math.BigDecimal;
 import java.net.URI;
-import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +78,9 @@ final class Mpd {
         if (links != null) {
             links.resolve(root, locator);
         }
-        dropEarlyPeriods();
+        if (isDynamic()) {
+            MpdPeriods.dropEarly(root);
+        }
         List<Element> periods = Xml.children(root, "Period");
         long endMs = 0;
         for (int i = 0; i < periods.size(); i++) {
@@ -247,12 +248,7 @@ final class Mpd {
     long millis(Element element, String attribute, long absent) {
         String text = element.getAttribute(attribute).strip();
         try {
-            return text.isEmpty()
-                    ? absent
-                    : Math.max(
-                            0,
-                            TYPES.newDuration(text)
-                                    .getTimeInMillis(GregorianCalendar.from(Instant.EPOCH.atZone(ZoneOffset.UTC))));
+            return MpdPeriods.millis(element, attribute, absent);
         } catch (IllegalArgumentException e) {
             throw PackageFiles.bad(path, attribute + "=\"" + text + "\" is not a duration such as PT4.5S", e);
         }
@@ -277,18 +273,6 @@ final class Mpd {
         boolean zoned = date.getTimezone() != DatatypeConstants.FIELD_UNDEFINED;
         return date.toGregorianCalendar(zoned ? null : TimeZone.getTimeZone(ZoneOffset.UTC), null, null)
                 .getTimeInMillis();
-    }
-
-    /** A live period whose start nothing gives yet is only announced (ISO/IEC 23009-1, 5.3.2.1). */
-    private void dropEarlyPeriods() {
-        boolean isStartImplied = true;
-        for (Element period : isDynamic() ? Xml.children(root, "Period") : List.<Element>of()) {
-            if (isStartImplied || period.hasAttribute("start")) {
-                isStartImplied = period.hasAttribute("duration");
-            } else {
-                root.removeChild(period);
-            }
-        }
     }
 
     private void addRepresentations(Period period) {

@@ -241,7 +241,7 @@ final class PackageFiles {
     private Content forHomes(Reference file, Body body) {
         boolean isPassedOn =
                 (file.kind() == Kind.SEGMENT || file.kind() == Kind.ASSET) && file.role() != FileRole.ANYTHING;
-        Format format = isPassedOn ? Format.of(body.bytes(), true) : Format.EMPTY;
+        Format format = isPassedOn ? Format.ofContent(body.bytes()) : Format.EMPTY;
         if (format.isText() && web.tokens(null, null).areInFile(body.bytes(), format)) {
             throw new BadInput(file.shown() + ": " + SourceTokens.REFUSAL);
         }

@@ -84,6 +84,12 @@ final class PlayersMpd {
         startMs = dateMs;
     }
 
+    void onSkipTo(long timeMs) {
+        if (periods.isEmpty()) {
+            title.notes.put(Remake.LATE_NOTE, Long.toString(timeMs));
+        }
+    }
+
     void leap(Leap leap) {
         nextId += leap.breaks();
         lostBelowId = leap.isWindowLost() ? nextId : 0;
@@ -196,6 +202,8 @@ final class PlayersMpd {
             }
             periods.forEach(period -> period.dropBefore(oldestMs));
             openedMs.keySet().retainAll(periods);
+            title.notes.computeIfPresent(
+                    Remake.LATE_NOTE, (_, began) -> oldestMs < Long.parseLong(began) ? began : null);
             root.setAttribute("timeShiftBufferDepth", Mpd.duration(depthMs));
         }
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));

@@ -7,11 +7,14 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
 import hearthcast.server.publish.Edition.Part;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The media of a channel that has ended or been abandoned, by which a later publisher tells whether its encoder has the same event. */
@@ -24,14 +27,25 @@ final class Recording {
 
     private final Set<Long> keys = new HashSet<>();
     private final Set<Mark> marks = new HashSet<>();
+
+    /** Without those that are only kept for players who are behind. */
+    private final Set<Mark> listed = new HashSet<>();
+
     private final Set<Mark> met = new HashSet<>();
     private final @Nullable Mark last;
+
+    /** Those of the top rung, and what the encoder has by track and sequence. */
+    private final NavigableMap<Long, Mark> ofTop = new TreeMap<>();
+
+    private final Map<Long, Mark> metAt = new HashMap<>();
     private final boolean hasEnded;
+    private final boolean hasLeapt;
 
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
-        NavigableMap<Long, Mark> ofTop = new TreeMap<>();
-        for (List<Piece> file : index.files().values()) {
+        Set<String> named = namedBy(index);
+        for (var entry : index.files().entrySet()) {
+            List<Piece> file = entry.getValue();
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
             for (Piece piece : media) {
@@ -40,6 +54,10 @@ final class Recording {
                 boolean isRecut = piece.offset() < 0 || (media.size() == 1 && file.size() > 1);
                 Mark mark = isRecut ? new Mark(file.getLast().end(), Piece.UNCHECKED) : Mark.of(piece);
                 marks.add(mark);
+                if (named.contains(entry.getKey()) || entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                    listed.add(mark);
+                }
+
                 if (top == Track.NONE || piece.track() == top) {
                     ofTop.put(SegmentKey.of(edition, piece.track(), piece.sequence()), mark);
                 }
@@ -47,6 +65,7 @@ final class Recording {
         }
         last = ofTop.isEmpty() ? null : ofTop.lastEntry().getValue();
         hasEnded = index.hasEnded();
+        hasLeapt = index.notes().containsKey(Remake.LEAP_NOTE);
     }
 
     boolean hasEnded() {
@@ -60,26 +79,63 @@ final class Recording {
                 .forEach(this::meet);
     }
 
+    boolean hasSomeOf(LiveTrack track) {
+        return track.run().values().stream()
+                .anyMatch(one -> one.placed != null && marks.contains(Mark.of(one.placed.first())));
+    }
+
     /** Whether the encoder lists nothing else, or has its last picture. It may have what was a gap, or came too late. */
     boolean isOfSameEvent() {
         return marks.containsAll(met) || met.contains(last);
     }
 
+    /** Whether both have other pictures at some place before that one, as two events with the same closing do, or two encoders. */
+    boolean differsEarlier() {
+        return metAt.entrySet().stream()
+                .filter(one -> one.getValue().equals(last))
+                .max(Map.Entry.comparingByKey())
+                .filter(end -> ofTop.entrySet().stream().anyMatch(own -> {
+                    Mark theirs = metAt.get(end.getKey() - (ofTop.lastKey() - own.getKey()));
+                    return theirs != null && !marks.contains(theirs) && !met.contains(own.getValue());
+                }))
+                .isPresent();
+    }
+
     /** Whether the encoder has all of it, and more than the origins do. */
     boolean gainsByReplacement(Destination destination) throws IOException {
         if (!met.containsAll(marks)) {
-            return false;
+            // What a leap dropped is kept for a while, and may be another encoder's.
+            return hasLeapt && met.containsAll(listed) && met.size() > listed.size();
         }
         Set<Long> held = new HashSet<>();
         for (int edition : keys.stream().map(SegmentKey::title).distinct().toList()) {
             held.addAll(destination.stock(edition));
         }
-        return !held.containsAll(keys) || met.size() > marks.size();
+        return !held.containsAll(keys) || met.size() > listed.size();
+    }
+
+    /** Whether the other has all that this one lists. */
+    boolean isPartOf(Recording other) {
+        Set<Mark> theirs = new HashSet<>(other.listed);
+        other.listed.forEach(mark -> theirs.add(new Mark(mark.length, Piece.UNCHECKED)));
+        return theirs.containsAll(listed);
+    }
+
+    private static Set<String> namedBy(TitleIndex index) {
+        return index.playlists().entrySet().stream()
+                .filter(playlist -> playlist.getValue().contains("#EXTINF"))
+                .flatMap(playlist -> PublishedNames.read(playlist.getKey(), playlist.getValue())
+                        .references())
+                .map(Reference::path)
+                .collect(Collectors.toSet());
     }
 
     private void meet(Part part) {
         Mark exact = Mark.of(Piece.of(0, part.content().get(), part.track(), part.sequence(), false));
-        met.add(marks.contains(exact) ? exact : new Mark(part.length(), Piece.UNCHECKED));
+        Mark recut = new Mark(part.length(), Piece.UNCHECKED);
+        Mark mark = marks.contains(recut) && !marks.contains(exact) ? recut : exact;
+        met.add(mark);
+        metAt.put(SegmentKey.of(0, part.track(), part.sequence()), mark);
     }
 
     private static boolean isMedia(int track) {

@@ -58,6 +58,16 @@ record Reference(
         return new Reference(kind, path, other, offset, length, embedded, role, isSealed, lock, where);
     }
 
+    Reference prefixed(String prefix) {
+        return new Reference(kind, prefixed(path, prefix), url, offset, length, embedded, role, isSealed, lock, where);
+    }
+
+    /** The path, with this before its last step. */
+    static String prefixed(String path, String prefix) {
+        int name = path.lastIndexOf('/') + 1;
+        return path.substring(0, name) + prefix + path.substring(name);
+    }
+
     Reference as(FileRole other) {
         return new Reference(kind, path, url, offset, length, embedded, other, isSealed, lock, where);
     }

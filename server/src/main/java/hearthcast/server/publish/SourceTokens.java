@@ -1,5 +1,6 @@
 package hearthcast.server.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.hls.Uris;
@@ -68,7 +69,7 @@ final class SourceTokens {
     /** Within a cookie, an Authorization header or a CDN's token. */
     private static final Pattern PAIR = Pattern.compile("([\\w.-]++)=\"?([^\\s\";,&~=][^\\s\";,&~]*+)");
 
-    /** A folder's name with more numbers in it than people put there. */
+    /** A name with more numbers in it than people put there. */
     private static final Pattern RANDOM = Pattern.compile("(?=.{16})(?:.*?\\d\\p{Alpha}){4}");
 
     private static final Pattern PIECE = Pattern.compile("[^\\s\"<>]++");
@@ -118,6 +119,10 @@ final class SourceTokens {
 
     static boolean isTime(String value) {
         return TIME.matcher(value).matches();
+    }
+
+    static boolean looksRandom(String value) {
+        return RANDOM.matcher(value).lookingAt();
     }
 
     static boolean isPlain(Header header) {
@@ -188,7 +193,7 @@ final class SourceTokens {
             addPairs(step, isGiven);
         }
         Stream.of(Locator.folderOf(url.getRawPath()).split("/"))
-                .filter(step -> isGiven && isPrivate && RANDOM.matcher(step).lookingAt())
+                .filter(step -> isGiven && isPrivate && looksRandom(step))
                 .forEach(folders::add);
     }
 
@@ -226,7 +231,7 @@ final class SourceTokens {
         if (isCredential(name)
                 ? value.length() >= LEAST_CHARS
                 : isGiven && isPrivate && value.length() >= LEAST_UNNAMED_CHARS && !isTime(value)) {
-            spellings.add(written);
+            spellings.addAll(spellingsOf(written));
             spellings.addAll(spellingsOf(value));
         } else if (isPrivate
                 && SURE_CREDENTIAL.matcher(name).find()
@@ -258,11 +263,13 @@ final class SourceTokens {
                 URLEncoder.encode(value, UTF_8),
                 HexFormat.of().formatHex(bytes),
                 HexFormat.of().withUpperCase().formatHex(bytes)));
-        // Within longer base64, it may begin at any byte of a group of three.
-        for (int from = 0; from < 3; from++) {
-            byte[] groups = Arrays.copyOfRange(bytes, from, bytes.length - (bytes.length - from) % 3);
-            all.add(Base64.getEncoder().encodeToString(groups));
-            all.add(Base64.getUrlEncoder().encodeToString(groups));
+        // Within longer base64, it may begin at any byte of a group of three. PlayReady's headers are UTF-16.
+        for (byte[] text : List.of(bytes, value.getBytes(UTF_16LE))) {
+            for (int from = 0; from < 3; from++) {
+                byte[] groups = Arrays.copyOfRange(text, from, text.length - (text.length - from) % 3);
+                all.add(Base64.getEncoder().encodeToString(groups));
+                all.add(Base64.getUrlEncoder().encodeToString(groups));
+            }
         }
         return all;
     }

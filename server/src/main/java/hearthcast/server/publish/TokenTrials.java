@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a source whether a value is a credential, where neither its name nor its length says so. It is one if a stranger is
- * denied without it, and not with it. Thread-safe.
+ * denied without it, and not with it; or if nobody could guess it, and a stranger gets the file only with it. Thread-safe.
  */
 final class TokenTrials {
     private static final int MOST_VERDICTS = 4096;
@@ -31,6 +31,12 @@ final class TokenTrials {
      * @param header the one that has it, or null if the URL's query does
      */
     record Suspect(String value, URI url, @Nullable Header header) {}
+
+    private enum Outcome {
+        SERVED,
+        DENIED,
+        UNSERVED
+    }
 
     private final SourceAccess access;
     private final Patience patience;
@@ -50,7 +56,12 @@ final class TokenTrials {
             return known;
         }
         try {
-            boolean admits = isDenied(suspect, false) && !isDenied(suspect, true);
+            boolean admits = switch (askAsStranger(suspect, false)) {
+                case SERVED -> false;
+                case DENIED -> askAsStranger(suspect, true) != Outcome.DENIED;
+                case UNSERVED ->
+                    SourceTokens.looksRandom(suspect.value) && askAsStranger(suspect, true) == Outcome.SERVED;
+            };
             verdicts.put(suspect.value, admits);
             return admits;
         } catch (IOException _) {
@@ -59,7 +70,7 @@ final class TokenTrials {
     }
 
     /** A signature may cover harmless parameters too, so the stranger has none that may be one: it would be longer. */
-    private boolean isDenied(Suspect suspect, boolean hasIt) throws IOException {
+    private Outcome askAsStranger(Suspect suspect, boolean hasIt) throws IOException {
         Predicate<Map.Entry<String, String>> isKept = pair -> pair.getValue().equals(suspect.value)
                         || pair.getKey().equals(suspect.value)
                 ? hasIt
@@ -75,12 +86,12 @@ final class TokenTrials {
                 .toList();
         try {
             ask(headers, URI.create(Urls.shown(suspect.url) + (query.isEmpty() ? "" : "?" + query)));
-            return false;
+            return Outcome.SERVED;
         } catch (Refused e) {
-            return e.isDenial();
+            return e.isDenial() ? Outcome.DENIED : Outcome.UNSERVED;
         } catch (IOException _) {
             ask(access.headers(), suspect.url); // If this is answered, a script only fails for lack of a parameter.
-            return false;
+            return Outcome.UNSERVED;
         }
     }
 

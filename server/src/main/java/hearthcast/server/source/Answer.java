@@ -5,13 +5,13 @@ import hearthcast.server.format.Format;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.HttpSource.Stat;
+import hearthcast.server.source.WebConnections.Opened;
 import io.netty.handler.codec.DateFormatter;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -49,29 +49,29 @@ final class Answer implements AutoCloseable {
     /** Which bytes of the file the body has. {@code end} and {@code size} are -1 where the server does not say. */
     record Extent(long start, long end, long size) {}
 
-    private final HttpResponse<InputStream> response;
+    private final Opened response;
     private final Patience patience;
     private final AtomicLong arrived = new AtomicLong();
     private volatile long expectedBytes;
     private volatile boolean closed;
     private volatile boolean tooSlow;
 
-    Answer(HttpResponse<InputStream> response, Patience patience) {
+    Answer(Opened response, Patience patience) {
         this.response = response;
         this.patience = patience;
     }
 
     URI url() {
-        return response.uri();
+        return response.url();
     }
 
     int status() {
-        return response.statusCode();
+        return response.head().getCode();
     }
 
     /** Empty if there is none. */
     String header(String name) {
-        return response.headers().firstValue(name).orElse("").strip();
+        return response.headers(name).stream().findFirst().orElse("").strip();
     }
 
     /** Object stores send a file that was stored compressed as it is, whatever the request accepts. */
@@ -152,6 +152,7 @@ final class Answer implements AutoCloseable {
         InputStream body = new BufferedInputStream(decoded);
         body.mark(Format.MAX_HEAD_BYTES);
         if (extent().start == 0 && !isAccepted(body, role)) {
+            response.onFailure().run();
             throw new ErrorPage(role);
         }
         body.reset();
@@ -161,20 +162,22 @@ final class Answer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         closed = true;
-        try (InputStream body = response.body()) {
+        try {
             if (!tooSlow && arrived.get() == length()) {
-                var _ = body.read(); // Once its end has been seen, the connection can be used again.
+                var _ = response.body().read(); // Once its end has been seen, the connection can be used again.
             }
+        } finally {
+            response.exchange().cancel();
         }
     }
 
-    /** The JDK's client goes by the first length if there is one, and decodes no coding but a lone "chunked" (RFC 9112, 6.3). */
+    /** Clients differ on where such an answer ends, and decode no coding but a lone "chunked" (RFC 9112, 6.3). */
     private void checkFraming() throws Refused {
         String coding = transferCoding();
         if (!coding.matches("|chunked")) {
             throw new Refused("its Transfer-Encoding is not plain chunks; have the server send those, or a length", 0);
         }
-        if (Set.copyOf(response.headers().allValues("Content-Length")).size() > (coding.isEmpty() ? 1 : 0)) {
+        if (Set.copyOf(response.headers("Content-Length")).size() > (coding.isEmpty() ? 1 : 0)) {
             throw new Refused(
                     "its answer has a Content-Length beside chunks or another length; have the server send only one",
                     0);
@@ -182,7 +185,7 @@ final class Answer implements AutoCloseable {
     }
 
     private String transferCoding() {
-        return String.join(",", response.headers().allValues("Transfer-Encoding"))
+        return String.join(",", response.headers("Transfer-Encoding"))
                 .toLowerCase(Locale.ROOT)
                 .replaceFirst("^identity$", "");
     }
@@ -216,19 +219,11 @@ final class Answer implements AutoCloseable {
                             length() < 0 && stalls >= Math.max(STALLS_WITHOUT_LENGTH, patience.stallsForWhole());
                     tooSlow = !closed && (arrived.get() < due || isEndless);
                     if (tooSlow) {
-                        breakOff();
+                        response.exchange().cancel();
                     } else if (!closed) {
                         watch(stalls + 1);
                     }
                 });
-    }
-
-    private void breakOff() {
-        try {
-            close();
-        } catch (IOException _) {
-            // Its reader is woken all the same.
-        }
     }
 
     private long length() {
@@ -237,7 +232,7 @@ final class Answer implements AutoCloseable {
 
     /** In the order in which they were applied. Stores also list what is none, such as aws-chunked or a character set. */
     private List<String> encodings() {
-        return response.headers().allValues("Content-Encoding").stream()
+        return response.headers("Content-Encoding").stream()
                 .flatMap(list -> Stream.of(list.toLowerCase(Locale.ROOT).split(",")))
                 .map(String::strip)
                 .filter(coding -> coding.matches("(x-)?(gzip|compress)|deflate|br|zstd"))
@@ -257,6 +252,7 @@ final class Answer implements AutoCloseable {
                 arrived.addAndGet(Math.max(0, count));
                 return count;
             } catch (IOException e) {
+                response.onFailure().run();
                 throw new IOException(
                         tooSlow ? "the answer stalled, or came too slowly" : "the answer was cut short", e);
             }

@@ -12,8 +12,8 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.nio.channels.UnresolvedAddressException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -344,10 +344,11 @@ public final class HttpSource {
     }
 
     private static String reason(IOException e) {
-        return causeOf(e, UnresolvedAddressException.class) != null
-                ? "unknown host"
-                : Objects.requireNonNullElse(
-                        e.getMessage(), e instanceof ConnectException ? "cannot connect" : "the answer was cut short");
+        return switch (e) {
+            case UnknownHostException _ -> "unknown host";
+            case ConnectException _ -> "cannot connect";
+            default -> Objects.requireNonNullElse(e.getMessage(), "the answer was cut short");
+        };
     }
 
     private static <T> @Nullable T causeOf(Throwable failure, Class<T> type) {

@@ -3,35 +3,19 @@ package hearthcast.server.source;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.BadInput;
 import hearthcast.server.source.HttpSource.Busy;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
-import java.io.ByteArrayInputStream;
+import hearthcast.server.source.WebConnections.Opened;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +30,6 @@ final class WebClient {
 
     /** So a source that denies everything is not asked for new cookies with every request. */
     private static final long ENTER_EVERY_MS = 1000;
-
-    /** By the authorities that they trust. Each has a thread, and a library has thousands of titles. */
-    private static final Map<String, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
     private final SourceAccess access;
     private final Cookies cookies;
@@ -65,7 +46,7 @@ final class WebClient {
         this.cookies = new Cookies(access.session().cookies());
         this.entrances = new CopyOnWriteArraySet<>(access.session().entrances());
         if (!access.authorities().isEmpty()) {
-            client(); // Refuses bad ones at once.
+            var _ = WebConnections.trusting(access.authorities()); // Refuses bad ones at once.
         }
     }
 
@@ -123,8 +104,8 @@ final class WebClient {
             if (SourceAccess.isTls(start) && !SourceAccess.isTls(url)) {
                 throw new Refused("it redirects from HTTPS to plain HTTP", 0);
             }
-            HttpResponse<InputStream> response = send(url, range);
-            for (String cookie : response.headers().allValues("Set-Cookie")) {
+            Opened response = send(url, range);
+            for (String cookie : response.headers("Set-Cookie")) {
                 cookies.set(url, cookie);
                 if (manifest && entrances.size() < MOST_ENTRANCES) {
                     entrances.add(start);
@@ -137,7 +118,11 @@ final class WebClient {
             }
             answer.close();
             if (!REDIRECTS.contains(status) || answer.header("Location").isEmpty()) {
-                throw failure(answer);
+                IOException failure = failure(answer);
+                if (failure instanceof Busy) {
+                    response.onFailure().run();
+                }
+                throw failure;
             }
             url = Urls.resolve(url, new String(answer.header("Location").getBytes(ISO_8859_1), UTF_8));
             if (url == null) {
@@ -154,76 +139,28 @@ final class WebClient {
                 : new Refused(message, answer.status());
     }
 
-    private HttpResponse<InputStream> send(URI url, @Nullable String range) throws IOException {
+    private Opened send(URI url, @Nullable String range) throws IOException {
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        headers.putAll(Map.of("User-Agent", "Hearthcast", "Accept", "*/*"));
+        StringBuilder given = new StringBuilder();
+        for (SourceAccess.Header header : access.headersFor(url)) {
+            if (header.isCookie()) {
+                given.append(header.value()).append(';');
+            } else {
+                headers.put(header.name(), header.value());
+            }
+        }
+        String cookie = cookies.header(url, given.toString());
+        if (!cookie.isEmpty()) {
+            headers.put("Cookie", cookie);
+        }
+        if (range != null) {
+            headers.put("Range", range);
+        }
         try {
-            HttpRequest.Builder request = HttpRequest.newBuilder(url)
-                    .header("User-Agent", "Hearthcast")
-                    .header("Accept", "*/*");
-            StringBuilder given = new StringBuilder();
-            for (SourceAccess.Header header : access.headersFor(url)) {
-                if (header.isCookie()) {
-                    given.append(header.value()).append(';');
-                } else {
-                    request.setHeader(header.name(), header.value());
-                }
-            }
-            String cookie = cookies.header(url, given.toString());
-            if (!cookie.isEmpty()) {
-                request.header("Cookie", cookie);
-            }
-            if (range != null) {
-                request.setHeader("Range", range);
-            }
-            return head(client().sendAsync(request.build(), HttpResponse.BodyHandlers.ofInputStream()));
+            return WebConnections.trusting(access.authorities()).get(url, headers, patience.stall());
         } catch (IllegalArgumentException _) {
-            throw new Refused("its port, a cookie or its answer's length is malformed", 0);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted");
-        }
-    }
-
-    /** From JDK 26 on, a request's own timeout would cover the body too. */
-    private HttpResponse<InputStream> head(Future<HttpResponse<InputStream>> response)
-            throws IOException, InterruptedException {
-        try {
-            return response.get(patience.stall().toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException _) {
-            response.cancel(true);
-            throw new HttpTimeoutException("request timed out");
-        } catch (InterruptedException e) {
-            response.cancel(true);
-            throw e;
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof IllegalArgumentException malformed) {
-                throw malformed;
-            }
-            throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
-        }
-    }
-
-    private HttpClient client() {
-        return CLIENTS.computeIfAbsent(access.authorities(), pem -> {
-            HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-            return (pem.isEmpty() ? client : client.sslContext(trusting(pem))).build();
-        });
-    }
-
-    private static SSLContext trusting(String pem) {
-        try {
-            KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
-            roots.load(null, null);
-            for (Certificate root : CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))) {
-                roots.setCertificateEntry("root" + roots.size(), root);
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(roots);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException | IOException e) {
-            throw new BadInput("the authorities to trust are not certificates in PEM form", e);
+            throw new Refused("its port or its answer's length is malformed", 0);
         }
     }
 }

@@ -526,6 +526,18 @@ class ControlServerTest {
     }
 
     @Test
+    void aHomeThatIsRevokedThroughARetirementComesBackWithItsId() throws Exception {
+        Path home = temp.resolve("home");
+        long id = Enrolment.credentials(dir.join(), null, home).id();
+        control.revoke(id);
+        var _ = enrolledBefore(new Command.RetireRoutinely());
+        awaitReplicas(control.change(new Command.Revoke(id, false)));
+
+        assertThat(Enrolment.rekey(dir.join(), home))
+                .isEqualTo(control.listing().keyring().credentials(id));
+    }
+
+    @Test
     void everyReplicaEnrolsAndNoIdIsGivenTwice() throws Exception {
         awaitReplicas(control.listing().version());
         var application = new Enrolment.Application(dir.join().enrolmentToken(), "");

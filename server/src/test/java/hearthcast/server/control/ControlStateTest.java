@@ -39,6 +39,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -405,6 +406,17 @@ class ControlStateTest {
         assertThat(second.nextTitle()).isGreaterThan(first.nextTitle() + 2_000);
         assertThat(second.nextSerial(settings())).isGreaterThan(first.nextSerial(settings()) + 60_000);
         assertThat(second.version(0)).isGreaterThan(first.version(0) + 50_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing holds enrolment to the calendar's rate of ids",
+            withExceptions = AssertionError.class)
+    void soItDoesThoughAMillionHomesEnrolledInTheMinuteBetween() {
+        long backedUpMs = 1_800_000_000_000L;
+
+        assertThat(serialAfterRestore(backedUpMs, backedUpMs + 660_000))
+                .isGreaterThan(serialAfterRestore(backedUpMs, backedUpMs + 600_000) + 1_000_000);
     }
 
     @Test

@@ -681,6 +681,130 @@ class RecallTest {
     }
 
     @Test
+    void editionsThatWereUnpublishedStaySoThoughTheirNameIsListedAgain() throws Exception {
+        DirectorySync server = cluster.followAll(running).getFirst().sync();
+        control.load(List.of(TestCluster.title(0, "film")));
+        control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+        ControlBackup.save(control, backup);
+        control.unpublish("film");
+        inForce(control.commit(TestCluster.title(control.allocateTitles(1), "film")));
+
+        cluster.restoreControl(backup);
+
+        inForce(control.listing().version());
+        assertThat(server.catalog().titles()).extracting(Title::id).containsExactly(2);
+    }
+
+    @Test
+    void aLateServerDoesNotUndoTheUnpublishingOfANameThatTheBackupHasAsGone() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        control.unpublish("film");
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        long version = control.unpublishAgain("film");
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.catalog().titles()).isEmpty();
+    }
+
+    @Test
+    void norOfOneThatHasBeenPublishedAgainSince() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        control.load(List.of(TestCluster.title(0, "film")));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        control.unpublish("film");
+        Nonce nonce = new Nonce(1, 2);
+        long version = control.commit(TestCluster.title(control.begin("film", "", false, nonce), "film")
+                .withNonce(nonce));
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.catalog().titles()).extracting(Title::id).hasSize(1).doesNotContain(0, 1);
+    }
+
+    @Test
+    void aSecondRestoreKeepsWhatAServerThatMissedTheFirstKnows() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.commit(TestCluster.title(control.allocateTitles(1), "film"));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        backup = temp.resolve("second");
+        ControlBackup.save(control, backup);
+        cluster.stopControl();
+        DirectorySync back = begin(origin, cluster.dir().dataDir(origin));
+
+        restoreAmongEmptyServersBut(List.of(origin));
+
+        long version = control.listing().version();
+        eventually("it follows control", () -> back.listing().version() >= version);
+        assertThat(back.listing().titles()).extracting(Title::name).contains("film");
+    }
+
+    @Test
+    void aServerThatWasAddedAfterTheBackupIsAwaitedUntilAnApplyLeavesItOut() throws Exception {
+        ClusterSpec all = cluster.dir().spec();
+        String toml = ClusterFile.write(all);
+        ClusterSpec fewer =
+                ClusterFile.parse("cluster.toml", toml.substring(0, toml.lastIndexOf("[[region.scheduler]]")));
+        Server added = all.regions().getLast().schedulers().getLast();
+        control.apply(fewer);
+        ControlBackup.save(control, backup);
+        control.apply(all);
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        long resumed = control.listing().version();
+        for (Server server : fewer.servers()) {
+            if (server.role() != Role.CONTROL) {
+                DirectorySync sync = running.add(cluster.follow(server)).sync();
+                eventually("it follows control", () -> sync.settledVersion() >= resumed);
+            }
+        }
+
+        assertThatThrownBy(control::prepareEpoch).hasMessageContaining(added.name());
+        control.apply(fewer);
+        control.prepareEpoch();
+    }
+
+    @Test
+    void aServerThatIsMovedWithItsDiskAfterARestoreIsStillAwaited() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        ControlBackup.save(control, backup);
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        ClusterSpec moved = new ClusterSpec(
+                was.capBytesPerS(),
+                TestCluster.builder().build().regions(),
+                was.origins(),
+                was.ledgers(),
+                was.controls());
+
+        control.apply(moved);
+
+        assertThatThrownBy(control::prepareEpoch)
+                .hasMessageContaining(
+                        moved.regions().getFirst().schedulers().getFirst().name());
+    }
+
+    @Test
     void aPurgeCoversAnEditionThatOnlyALateServerKnew() throws Exception {
         Server origin = cluster.dir().spec().origins().getFirst();
         control.load(List.of(TestCluster.title(0, "film")));

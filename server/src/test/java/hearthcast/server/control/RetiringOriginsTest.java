@@ -14,6 +14,7 @@ import hearthcast.protocol.auth.Key;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetiringOriginsTest {
     private final ClusterSpec three = TestCluster.builder().origins(3).build();
@@ -47,6 +48,26 @@ class RetiringOriginsTest {
         assertThat(settings.cap().shares()).map(CapSplit.Share::granted).containsExactly(all / 2, 0L, all / 2);
         run(reuse);
         assertThat(settings.unconfirmed()).containsExactly("origin-0", "origin-2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a share is held only for an origin that the backup lists",
+            withExceptions = AssertionError.class)
+    void aRestoredControlLeavesRoomForASilentOriginThatWasAddedAfterItsBackup() {
+        ClusterSpec one = new ClusterSpec(
+                three.capBytesPerS(),
+                three.regions(),
+                three.origins().subList(0, 1),
+                three.ledgers(),
+                three.controls());
+        ServerSettings backup = SettingsRules.found(new Command.Found(one, new Key(1, 2), ""), version);
+        List<Server> unheard = Stream.concat(Stream.of(three.origins().get(1)), three.ledgers().stream())
+                .toList();
+
+        CapSplit resumed = backup.resumedWithout(unheard, 100).cap().confirm(0, 100);
+
+        assertThat(resumed.shares().getFirst().granted()).isLessThanOrEqualTo(resumed.ofOrigins() / 2);
     }
 
     @Test

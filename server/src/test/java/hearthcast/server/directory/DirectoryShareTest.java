@@ -26,7 +26,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the cap is split between origins and the servers that supply the directory. */
 class DirectoryShareTest {
@@ -130,12 +129,10 @@ class DirectoryShareTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a scheduler that is removed loses its share without confirming",
-            withExceptions = AssertionError.class)
     void aSchedulerThatIsRemovedWhileCutOffStillCounts() {
         ClusterSpec before = cluster(3);
-        CapSplit known = CapSplit.NONE.withDirectory(CAP, before, 1);
+        CapSplit known =
+                CapSplit.NONE.withDirectory(CAP, before, 1).claim(0, "a", 1).claim(1, "b", 1);
         long itsShare = known.shareOf(before.regions().getFirst().schedulers().getLast())
                 .granted();
 
@@ -146,6 +143,13 @@ class DirectoryShareTest {
                                 .sum()
                         + itsShare)
                 .isLessThanOrEqualTo(CAP);
+        assertThat(after.mayBePassed()).isFalse();
+
+        String address = before.regions().getFirst().schedulers().getLast().hostAndPort();
+        assertThat(after.hasLeft(address, 1, 3)).isEqualTo(after);
+        assertThat(after.hasLeft(address, 2, 3).shares().getFirst().granted())
+                .isEqualTo(CapSplit.NONE.withDirectory(CAP, cluster(2), 1).originTarget());
+        assertThat(after.change(CAP, before, 3).leavers()).isEmpty();
     }
 
     /** Servers take any later version at any time, while the cap changes and schedulers are added. */

@@ -45,7 +45,7 @@ class DirectorySupplyTest {
     @Test
     void partsOutlastManyLaterVersions() throws IOException {
         ClusterDir cluster = NewCluster.init(temp, spec);
-        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true, _ -> {});
         Listing first = signed(cluster, 1);
         String page = first.head().pages().get(1);
         try (Listener port = Listener.plain(scheduler.socket(scheduler.port()));

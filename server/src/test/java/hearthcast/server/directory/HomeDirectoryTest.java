@@ -200,7 +200,7 @@ class HomeDirectoryTest {
     @Test
     void aHomeKnowsOfItsRevocationHoweverManyFollowedIt() throws Exception {
         Credentials me = new Credentials(1, 0, cluster.initialMasterKey());
-        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true, _ -> {});
         revoked = LongStream.rangeClosed(1, 200).boxed().collect(Collectors.toCollection(LinkedHashSet::new));
         supply.publish(signed(cluster, 1));
         supply.serveHomes(source);
@@ -349,7 +349,7 @@ class HomeDirectoryTest {
     @Test
     void homesCannotFetchTheSettingsAndAreSpreadOutAsTheyMultiply() throws IOException {
         Listing listing = signed(cluster, 1, title(0, "public"));
-        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true, _ -> {});
         supply.publish(listing);
         supply.serveHomes(source);
         URI uri = cluster.join().regions().getFirst().getFirst();
@@ -370,7 +370,7 @@ class HomeDirectoryTest {
     @Test
     void onlyAnEnrolledHomeCanMakeCommandsWaitForIt() throws Exception {
         Listing listing = signed(cluster, 1, title(0, "public"));
-        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true);
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true, _ -> {});
         supply.publish(listing);
         supply.serveHomes(source);
         supply.serveWatchers(source, () -> true, metrics);

@@ -10,6 +10,7 @@ import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.TestCluster;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -49,6 +50,20 @@ class ClusterFolderTest {
 
         assertThat(Restore.from(backup, cluster, Map.of(replica, cluster.dataDir(replica)), _ -> {}))
                 .hasSize(1);
+    }
+
+    @Test
+    void aRestoreIsRefusedBesideAPausedReplica() throws IOException {
+        Path backup = temp.resolve("backup");
+        Archive.BACKUP.write(backup, cluster.clusterId(), holding(Replicas.firstSnapshot(Role.LEDGER)));
+        Server replica = cluster.spec().ledgerGroup(0).getFirst();
+        Server paused = cluster.spec().ledgerGroup(0).getLast();
+
+        try (var unanswered = new ServerSocket()) {
+            unanswered.bind(paused.socket(paused.adminPort()));
+            assertThatThrownBy(() -> Restore.from(backup, cluster, Map.of(replica, cluster.dataDir(replica)), _ -> {}))
+                    .hasMessageContaining("is running");
+        }
     }
 
     private static Archive.Source holding(byte[] entry) {

@@ -153,6 +153,18 @@ class FreshUrlsTest {
     }
 
     @Test
+    void soItIsIfThatFilmHasAsManyFiles() throws IOException {
+        InPlaceTitle title = publish();
+        SourceLink link = title.links().getFirst();
+        expire();
+        manifest = TWO.replace("a.ts", "other.ts");
+        assertThatThrownBy(() -> read(title, link)).hasMessageContaining("has changed since");
+
+        signature.set(1);
+        assertThat(read(title, link)).isEqualTo(title.content(link.key()));
+    }
+
+    @Test
     void aTitleThatHadToMakeRoomIsListedAgain() throws IOException {
         fresh = withHeap(0);
         List<InPlaceTitle> turns = List.of(publish(), publish(), titles.getFirst());

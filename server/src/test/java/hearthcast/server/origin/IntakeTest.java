@@ -1,5 +1,6 @@
 package hearthcast.server.origin;
 
+import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,16 +19,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More uploads at once than an origin has heap for. */
 class IntakeTest {
@@ -70,6 +75,45 @@ class IntakeTest {
             }
         }
         assertThat(mostAtOnce).hasValue(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "all live uploads wait in one line, so every channel falls behind",
+            withExceptions = AssertionError.class)
+    void aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess(@TempDir Path folder) throws Exception {
+        ClusterDir cluster = NewCluster.init(folder, TestCluster.builder().build());
+        Server origin = cluster.spec().origins().getFirst();
+        Intake intake = new Intake(HEAP_BYTES);
+        BlockingQueue<Thread> arrived = new LinkedBlockingQueue<>();
+        BlockingQueue<Long> taken = new LinkedBlockingQueue<>();
+        Semaphore disk = new Semaphore(0);
+        try (AdminServer admin = AdminServer.start(cluster, origin);
+                AdminClient client = AdminClient.operator(cluster);
+                ExecutorService publishers = Executors.newVirtualThreadPerTaskExecutor()) {
+            admin.route(
+                    "PUT",
+                    "/upload",
+                    Access.ADMIN,
+                    BODY_BYTES,
+                    (request, bytes) -> {
+                        arrived.add(Thread.currentThread());
+                        return intake.upload(request, bytes);
+                    },
+                    request -> {
+                        taken.add(request.number("title"));
+                        disk.acquire();
+                        return AdminReply.empty();
+                    });
+            for (int title : List.of(1, 2, 3, 1)) {
+                var _ = publishers.submit(
+                        () -> client.send(origin, "PUT", "/upload?listed=1&title=" + title, new byte[BODY_BYTES]));
+                Thread upload = arrived.take();
+                eventually("it waits", () -> !taken.isEmpty() && upload.getState() != Thread.State.RUNNABLE);
+            }
+            disk.release(4);
+        }
+        assertThat(List.copyOf(taken)).startsWith(1L, 1L);
     }
 
     @Test

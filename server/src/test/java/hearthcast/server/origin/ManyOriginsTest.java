@@ -148,6 +148,10 @@ class ManyOriginsTest {
         assertThatThrownBy(() -> publisher.putInTerm(List.of(cluster.sign(index(1))), 1))
                 .isInstanceOf(TermUnknown.class);
         eventually("a standby finds it lost", () -> publisher.newest(tv).isEmpty() && publisher.claim(tv) == null);
+        assertThat(publisher.isLost(tv)).as("a long past is given up").isFalse();
+        assertThat(publisher.haveCrashed(tv))
+                .as("a standby spares the publisher a leap")
+                .isTrue();
     }
 
     @Test

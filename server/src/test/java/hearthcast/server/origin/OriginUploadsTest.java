@@ -481,6 +481,42 @@ class OriginUploadsTest {
         }
     }
 
+    @Test
+    void newHeadersDoNotMakeOldUrlsNew(@TempDir Path own) throws Exception {
+        HttpServer store = store(Map.of(
+                "index.m3u8",
+                "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n".getBytes(UTF_8),
+                "0.ts",
+                TestSegments.bytes(1_000, 1)));
+        URI base = URI.create("http://127.0.0.1:" + store.getAddress().getPort() + "/");
+        try (TwoOrigins two = new TwoOrigins(own)) {
+            publishInPlace(two, editionAt(base, "old"), false);
+            two.stop(1);
+            publishInPlace(two, editionAt(base, "new"), true);
+            two.stop(0);
+            two.start(1);
+            try (OriginClient operator = OriginClient.open(two.dir)) {
+                int id = two.control
+                        .listing()
+                        .catalog()
+                        .titles()
+                        .iterator()
+                        .next()
+                        .id();
+                assertThat(operator.replaceHeaders(
+                                two.origin(1),
+                                List.of(id),
+                                access(base, "newer").headers()))
+                        .isOne();
+            }
+
+            assertThatThrownBy(() -> OnlyCopies.requireNoneAt(List.of(two.origin(0)), two.control.listing(), two.admin))
+                    .hasMessageContaining("has all of 'moved'");
+        } finally {
+            store.stop(0);
+        }
+    }
+
     private static void publishInPlace(TwoOrigins at, Edition edition, boolean oneCopy) throws Exception {
         try (ClusterDestination destination = new ClusterDestination(at.dir, at.control)) {
             new EditionUpload(destination, (_, _) -> {}, true, oneCopy).publish(edition, "moved");

@@ -15,12 +15,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recorded event outlives any one disk, if the operator waits until every origin is healthy. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "it needs a second loopback address")
@@ -30,8 +32,13 @@ class RecordingsTest {
     @TempDir
     Path folder;
 
+    /** {@code -DfirstSeed=4 -DlastSeed=1003} runs others. */
+    static LongStream seeds() {
+        return LongStream.rangeClosed(Long.getLong("firstSeed", 1), Long.getLong("lastSeed", 3));
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @MethodSource("seeds")
     void wheneverAllAreHealthyAnyOneDiskMayGo(long seed) throws Exception {
         SplittableRandom random = new SplittableRandom(seed);
         try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
@@ -138,6 +145,25 @@ class RecordingsTest {
                         () -> origins.problem(origin)
                                 .contains("1 missing or damaged in 1 titles; the other origins lack"));
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing is left that shows that there was more", withExceptions = AssertionError.class)
+    void norIsItOnceTheOnlyCopyOfAnUnendedRestIsLost() throws Exception {
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
+            origins.takeOver();
+            origins.heal();
+            origins.stop(1);
+            origins.record(false);
+
+            origins.swapDisk(0);
+            origins.startAll();
+            eventually(
+                    "they have compared",
+                    () -> origins.areAllHealthy() || origins.problem(1).contains("origins lack"));
+
+            assertThat(origins.problem(1)).contains("origins lack");
         }
     }
 

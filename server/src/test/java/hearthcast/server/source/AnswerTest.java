@@ -105,6 +105,31 @@ class AnswerTest {
         assertThat(source.whole(url, 99, FileRole.ANYTHING).bytes()).asString().isEqualTo("abcdef");
     }
 
+    @Test
+    void whatCameUnaskedOnAKeptConnectionIsNotTheNextAnswer() throws IOException {
+        byte[] answers = "HTTP/1.1 200 OK|Content-Length: 6||abcdefHTTP/1.1 408 Idle|Content-Length: 0||"
+                .replace("|", "\r\n")
+                .getBytes(ISO_8859_1);
+        Thread.startVirtualThread(() -> {
+            while (!server.isClosed()) {
+                try (Socket caller = server.accept()) {
+                    var lines = new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8));
+                    lines.lines().takeWhile(line -> !line.isEmpty()).forEach(_ -> {});
+                    caller.getOutputStream().write(answers);
+                    var _ = lines.readLine();
+                } catch (IOException _) {
+                    // The caller has left, or the test is over.
+                }
+            }
+        });
+
+        for (int read = 0; read < 3; read++) {
+            assertThat(source.whole(url, 99, FileRole.ANYTHING).bytes())
+                    .asString()
+                    .isEqualTo("abcdef");
+        }
+    }
+
     private void serve(String answer) {
         byte[] bytes = ("HTTP/1.1 " + answer.replaceFirst("\\|", "|Connection: close|"))
                 .replace("|", "\r\n")

@@ -19,11 +19,13 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpSourceTest {
     private static final Patience ONCE = new Patience(Duration.ofSeconds(20), 30, 1);
@@ -45,6 +47,18 @@ class HttpSourceTest {
             """)
     void urlsResolveAsInAPlayer(String text, String url) {
         assertThat(Urls.resolve(URI.create("http://h/a/b.m3u8?old=/x"), text)).hasToString(url);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/a//b.ts", "/a;s=1,2/b+c~(1).ts", "/exp=1~acl=*/b.ts"})
+    void aRequestIsAsItsUrlWasSignedWithNoHeaderOfTheClientsOwn(String path) throws Exception {
+        cdn.script =
+                ask -> Cdn.ok(ask.path() + " " + new TreeSet<>(ask.headers().keySet()));
+        var direct = new HttpSource(cdn.access(), new HttpSource.Patience(Duration.ofMinutes(1), 30, 1));
+
+        assertThat(direct.whole(cdn.url(path), 999, FileRole.ANYTHING).bytes())
+                .asString()
+                .isEqualTo(path + " [Accept, Connection, Host, User-agent]");
     }
 
     @Test

@@ -43,10 +43,11 @@ public final class Pacer {
         this.clock = clock;
         this.limiter = limiter;
         this.meter = meter;
+        limiter.empty(KernelClock.unslewedUs());
     }
 
     public synchronized void setCap(long bytesPerS) {
-        limiter.setCap(bytesPerS, Loop.nowUs());
+        limiter.setCap(bytesPerS, KernelClock.unslewedUs());
     }
 
     /** All that counts against the cap. */
@@ -62,7 +63,7 @@ public final class Pacer {
     synchronized void onAdded(long bytes) {
         addedBytes += bytes;
         paidUs += timeUs(bytes);
-        limiter.charge(bytes, Loop.nowUs());
+        limiter.charge(bytes, KernelClock.unslewedUs());
     }
 
     public synchronized void onDatagram(long bytes) {
@@ -88,7 +89,7 @@ public final class Pacer {
             // The clock's thread may be waiting for a core, while the limiter spills what nobody takes.
             serveWaiting(nowUs);
         }
-        int piece = waiting.wouldBeFirst(flow) ? pay(flow, nowUs) : 0;
+        int piece = waiting.wouldBeFirst(flow) ? pay(flow) : 0;
         if (piece == 0) {
             flow.paidBeforeUs = paidUs;
             waiting.add(flow, nowUs);
@@ -116,12 +117,12 @@ public final class Pacer {
         return heldBytes > limiter.burstBytes() * 3 / 4;
     }
 
-    private int pay(Flow flow, long nowUs) {
+    private int pay(Flow flow) {
         // Each piece pays for a packet's headers, so a small burst is cut into fewer.
         long pieces = Math.clamp(limiter.burstBytes() / PACKET_BYTES, 2, LEAST_PIECES);
         long share = (limiter.burstBytes() - slowBytes) / Math.max(pieces, 2L * slowFlows);
         int piece = (int) Math.min(flow.wantedBytes, Math.max(1, share));
-        if (heldBytes + piece > limiter.burstBytes() || !limiter.tryTake(piece, nowUs)) {
+        if (heldBytes + piece > limiter.burstBytes() || !limiter.tryTake(piece, KernelClock.unslewedUs())) {
             return 0;
         }
         flow.begun = true;
@@ -154,7 +155,7 @@ public final class Pacer {
         servedUs = nowUs;
         while (!waiting.isEmpty()) {
             Flow flow = waiting.first();
-            int piece = pay(flow, nowUs);
+            int piece = pay(flow);
             if (piece == 0) {
                 break;
             }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -72,8 +73,14 @@ final class HomePolls {
     private String report(int home) {
         Credentials me = fleet.keys().credentials(fleet.viewerId(0, home));
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 150_000_000L, Played.Count.CENTRAL, 1_000_000L);
-        byte[] body =
-                Json.MAPPER.writeValueAsBytes(new Played.Report(me.id(), me.epoch(), counts, List.of(), List.of()));
+        byte[] body = Json.MAPPER.writeValueAsBytes(new Played.Report(
+                me.id(),
+                me.epoch(),
+                ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                0L,
+                counts,
+                List.of(),
+                List.of()));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);
     }

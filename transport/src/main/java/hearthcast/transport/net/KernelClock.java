@@ -8,11 +8,9 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
-/**
- * A monotonic clock that goes on while the machine is suspended. On Linux, {@link System#nanoTime} is CLOCK_MONOTONIC,
- * which does not. Other systems run servers only for development, and make do with that.
- */
-public final class BootClock {
+/** Monotonic clocks of Linux that Java lacks. Other systems run servers only for development, and make do with the loops' clock. */
+public final class KernelClock {
+    private static final int CLOCK_MONOTONIC_RAW = 4;
     private static final int CLOCK_BOOTTIME = 7;
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -22,22 +20,32 @@ public final class BootClock {
                 "clock_gettime", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS), Linker.Option.critical(true));
     }
 
-    private BootClock() {}
+    private KernelClock() {}
 
-    public static long nowUs() {
+    /** Goes on while the machine is suspended. */
+    public static long sinceBootUs() {
+        return nowUs(CLOCK_BOOTTIME);
+    }
+
+    /** Keeps its rate while a time daemon mends an offset. chrony may then run all other clocks 8% fast. */
+    public static long unslewedUs() {
+        return nowUs(CLOCK_MONOTONIC_RAW);
+    }
+
+    private static long nowUs(int clock) {
         if (!IS_LINUX) {
             return Loop.nowUs();
         }
         long[] timespec = new long[2];
-        if (read(timespec) != 0) {
-            throw new IllegalStateException("this kernel has no CLOCK_BOOTTIME");
+        if (read(clock, timespec) != 0) {
+            throw new IllegalStateException("this kernel has no clock " + clock);
         }
         return timespec[0] * 1_000_000 + timespec[1] / 1_000;
     }
 
-    private static int read(long[] timespec) {
+    private static int read(int clock, long[] timespec) {
         try {
-            return (int) Linux.CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+            return (int) Linux.CLOCK_GETTIME.invokeExact(clock, MemorySegment.ofArray(timespec));
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -1,0 +1,90 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.control.Predecessor;
+import hearthcast.server.origin.Superseded;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/**
+ * Gives an event that has ended the past that a {@link Leap} or a late start left out, as a new programme from all that its encoder lists. That
+ * is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
+ */
+final class Remake {
+    /** In the indexes of a programme that has leapt. */
+    static final String LEAP_NOTE = "leapt";
+
+    /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
+    static final String LATE_NOTE = "began at";
+
+    /** How long the encoder or the cluster may fail it. */
+    private static final long PATIENCE_MS = 60_000;
+
+    private final Destination destination;
+    private final Title ended;
+    private final Recording recording;
+    private final LiveStream whole;
+    private final Consumer<String> notices;
+    private int edition = -1;
+    private long workedMs;
+
+    Remake(Destination destination, LiveStream ended, LiveStream fresh, Consumer<String> notices, long nowMs) {
+        this.destination = destination;
+        this.ended = ended.described();
+        this.recording = ended.recording();
+        this.whole = fresh;
+        this.notices = notices;
+        this.workedMs = nowMs;
+    }
+
+    /** Tells whether it goes on. After a failure, the next call takes up where it left off. */
+    boolean poll(long nowMs) throws IOException {
+        try {
+            return proceed(nowMs);
+        } catch (Superseded | BadInput e) {
+            return giveUp(e);
+        } catch (IOException | UncheckedIOException e) {
+            if (nowMs - workedMs < PATIENCE_MS) {
+                throw e;
+            }
+            return giveUp(e);
+        }
+    }
+
+    private boolean proceed(long nowMs) throws IOException {
+        if (edition < 0) {
+            if (!whole.prepare(nowMs) || !whole.source().hasEnded()) {
+                return nowMs - workedMs < PATIENCE_MS
+                        || giveUp(new BadInput("the encoder has not finished, or cannot be read"));
+            }
+            edition = whole.begin(destination, ended.name(), nowMs);
+        }
+        if (!whole.source().hasEnded()) {
+            throw new BadInput("the encoder has not finished");
+        }
+        if (whole.poll(destination, nowMs)) {
+            workedMs = nowMs;
+            return true;
+        }
+        if (!recording.isPartOf(whole.recording())) {
+            throw new BadInput("the encoder does not have all of it ");
+        }
+        destination.list(whole.described(), new Predecessor(ended.id()));
+        notices.accept(ended.name() + "'s recording has its start again, in a new edition");
+        return false;
+    }
+
+    private boolean giveUp(Exception cause) {
+        notices.accept(ended.name() + "'s recording stays without its start: " + cause.getMessage());
+        try {
+            if (edition >= 0) {
+                destination.discard(edition);
+            }
+        } catch (IOException | BadInput _) {
+            // It is left as an unfinished upload is.
+        }
+        return false;
+    }
+}
