@@ -4,7 +4,7 @@ A model that listed the promises of 0.5.0 found eighteen such places. Where two 
 
 | Id | About | What stands |
 |---|---|---|
-| b1 | Time to credit | Not settled: the README says three minutes, and the demo two. It is K140 in [the verdicts](verdicts.md). |
+| b1 | Time to credit | Two minutes, which is the stronger. [The shortfall](bugs/credit_takes_over_two_minutes.md) of up to 30 s is K140. |
 | b2 | A lower cap with a dead origin | `set` waits its lease out. Only an origin without a lease must answer. |
 | b3 | A dead origin's share | About 17 s |
 | b4 | Who needs a lease | Each of three origins or more. Every origin needs control or most witnesses at its start. |

@@ -1,0 +1,23 @@
+# Sightings that no test shows
+
+The [known issues](../README.md#known-issues) list the open bugs that a test shows. These have none.
+
+Each of these was seen once, and not traced or repeated. [The leads](leads.md#without-a-verdict) have most of them.
+
+| What happened | When |
+|---|---|
+| Two homes of the library played nothing for 45 s, perhaps through the test's own fault | The publisher's site was lost |
+| dash.js froze until it was reloaded | Its box was away for a whole window while a publisher on another encoder took over |
+| hls.js stalled for 12 and 21 s of its first 45, against 7 and 15 s with 0.4.0 | It tuned in to a live ladder with peers off, and a cap of 4 Mbps for two viewers |
+| VLC stalled for up to 4 s in 30, and not from a web server | It played from boxes, on a line of 1.2 times the bitrate |
+| Shaka Player took 22 to 25 s to return to the top rung | A shortage had ended |
+| Shaka Player's HLS stalled for 4 to 6 s | A standby on another encoder took over, and could not reach every origin |
+| dash.js stopped on a live channel | Its numbers leapt, after an origin came back empty |
+| Four live requests of 7,016 were refused | Origins and publishers of 0.4.0 and of this release were mixed |
+| Three requests got 503 | The first homes started a live channel over |
+| A box lent 42% of its line | Its router ran CoDel, and its host was overloaded |
+| An automatic stream gave 22 s of 60 on its lowest rung, with nothing short | Its box had just started, on an overloaded host |
+
+Others took a full machine or a very large fleet, and [their entries](known-lists.md) say what was tried. On overloaded hosts, the library has ended
+requests up to 0.5 s late, a channel has frozen for 11 s while origins crashed in turn, homes have been refused in a mass start and for a minute after a fault,
+and an upgrade has fetched 9% of a title from origins again. Calm drills [downgrade more](../docs/results.md#drills) than their target.
