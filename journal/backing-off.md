@@ -68,3 +68,7 @@ even so, if it is long and stands for 2 s, or if it exceeds a second. For 30 s a
 | Holding a jam for up to 24 s | 6% were still low 28 s after the relief. It is 21 s. |
 
 **Still open.** The first 12 s of a squeeze refuse up to everything, and no request is given up on purpose, so a link too small for the lowest rung is shared by chance.
+
+## Details, as of 0.6.0
+
+When a link that all sources share is short: Replies from all boxes come late, and the viewer waits longer. If sources fall silent even so, or boxes and shards do together, that is a **jam**: it takes the lowest rung, and stops hedging.

@@ -47,3 +47,7 @@ pass. The jam's half stays.
 
 Seed 74 then failed the same way. Its homes had had one thin list during a fault, and started every title low until their next list, a minute later. A thin list that follows good ones is now forgotten after 30 s.
 All 300 pass. That leans the other way: 70198 refuses 2,311 against 2,169, 70146 102 against 87, and 70053 125 against 187. No larger sweep was made.
+
+## Details, as of 0.6.0
+
+With most of 0.4.0's fixes, world 70252 refuses 40,000 in 100,000. Too few boxes hold each run, and a copy is no quicker than they are.

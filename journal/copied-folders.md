@@ -35,3 +35,7 @@ It offers no slots. It also holds its receipts back, which was not the first pla
 ## Left
 
 A clone of a whole disk, a snapshot that keeps births, and twins that both ran before the upgrade keep their marks. Drills and the simulator give their boxes no folder, so they do not meet any of this.
+
+## Details, as of 0.6.0
+
+While a box has a term: A join under its id from another address is refused if the box answers a call within 250 ms, unless it brings the box's next term.

@@ -201,3 +201,7 @@ One box sends to one viewer, 100 ms away, with 1% of packets lost each way. The 
 
 **Goodput is probably lower.** All six runs met the mark, but two of the three after did so narrowly, at 4 and 5 points under their partners, while those before lie within one point.
 That fits the fix's recorded cost, that such a line is sometimes taken for a short buffer. The commits differ in much else, so these runs do not prove that cause. A first try measured nothing, since nftables was not installed.
+
+## Details, as of 0.6.0
+
+Side by side with 0.3.0, builds with part of 0.4.0's fixes made no fewer requests a CPU-second at a scheduler. Later fixes then took about 9%.

@@ -59,3 +59,24 @@ made every box seem too slow to relay. Such measures are now ignored, and a box 
 
 Announcing gained almost nothing, since 99% of those downgrades were joiners' first two segments, which the viewer chose without looking. Viewers' bids at the origin all but vanished.
 A viewer that queued at every full relay made one random world run away, so it now queues at three for the same chunks.
+
+## Details, as of 0.6.0
+
+A shard stripes a channel once it has 16 boxes, and for as long as every stripe then has a relay. Otherwise its relays carry whole segments. Those of the other kind stop about 10 s after a change.
+
+When roots take over 40% of the shard's part of the cap, a slow root makes way, often for a relay that is promoted.
+
+A root that no origin has answered for about four segments says so in a beat, and is replaced. So is one to which two of ten segments took half as long again to come as to play,
+unless no origin's share of the cap could feed it. A stripe replaces one slow root in 10 s. Roots are told of each rung as it is published, however late. One that is told nothing for four segments asks an origin where the edge is.
+
+A channel starts on one shard in each region. When it outgrows that, or is announced to, viewers go to their own. After an outage the roll call starts with
+relays, roots first. A relay for which no parent can be found is dismissed, so that its guests look elsewhere.
+
+A child sends its parent and its spare a `Subscribe`, which lists all that it lacks, the next two segments included. It sends another on each change, and
+every second. When a parent has verified a **piece**, of half a stripe or about 250 KB if that is more, it keeps a slot and calls a child with a `Feed`. The child
+opens an ordinary transfer, so each push is a short lease that the box issues, and the next of its grant. Every child gets a piece before any gets the next.
+
+The child takes each piece from whichever calls first, so a dead or starved parent costs no wait. It leaves one that is full, corrupt or far slower than the
+other, and asks the shard for another. From a box that answers no list, as before 0.5.0, it pulls. Above 150 viewers, a new relay catches up with older segments only on spare slots.
+
+A viewer that a relay turns away subscribes for one call, and so is told when a slot is free. Its upper rung waits behind relays, at boxes and origins, until its last try.

@@ -91,3 +91,7 @@ We tried the textbook cure (`40fde58`): after 40 ms of backlog, drop asks unread
 A viewer that gets no answer walks its whole route and starts again, and a late answer is what stops it. Reading the retries took
 the whole shard. A full socket drops them at no cost to it. So the shard answers all that it reads, and [sizing](../docs/sizing.md)
 leaves room for a neighbour's failure.
+
+## Details, as of 0.6.0
+
+Heralds pass origins' news on. Each gathers it for up to 25 ms while it is frequent. A shard that has had none for 1 s says so in its `Poll`, and is told directly, as one of 0.4.0 is.

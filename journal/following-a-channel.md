@@ -57,3 +57,11 @@ optimising compiler, and so without AES instructions. Some of the rest is the me
 
 With all 30 boxes playing on three shared cores, the publisher starved, and wrote an index every 5 to 25 s. Every home then found the channel late, and asked 5 to 6 times in 4 s, asks for boxes included.
 The pause between such asks has since been doubled, to half of the time that the channel has stood still.
+
+## Details, as of 0.6.0
+
+A relay's word counts only once the index is verified. A home asks a shard for the edge if a claim is not made good in 0.4 s, if nothing has come for a segment and a quarter,
+if indexes come ever longer after they were written, and before it answers 404.
+
+Only an edge that has moved within a segment and a quarter is final, since a scheduler may be cut off together with an origin. For an older one, the home asks up to four more of its
+region's schedulers, and one of another region if it may use those. If none knows better and one does not hear every origin, it asks up to four origins. It avoids for 32 s a shard that proves to be behind. An index that has stopped arriving makes way for a newer one.

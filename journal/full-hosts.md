@@ -38,3 +38,7 @@ On a hundred machines homes-hundred went from 48,075 refused to 2,039.
 
 A box whose processor really is that late plays the lowest rung, even if it could have managed more. On machines that are 40 to 60% busy, bursts still set it off.
 After a region's boxes return, strained homes are slow to find them: homes-hundred still refused 1% of all requests 45 s later.
+
+## Details, as of 0.6.0
+
+A home whose timers keep ringing late is under strain. It acts as in a jam, rests ever longer after each failed try, and afterwards refills its buffer slowly.

@@ -39,3 +39,7 @@ and `LiarsTest` still has its test that is expected to fail.
 
 A box honours a grant without a word from a shard or another box. That is what lets viewing go on while schedulers are away. So each box that a liar calls sees just what it would see if an honest home had chosen it,
 and must answer alike. A liar therefore holds as many slots as an honest home has boxes to choose from. Twelve slots mean twelve choices, which was tried above, or a shard's consent to every lease, which would end viewing with the shard.
+
+## Details, as of 0.6.0
+
+A live viewer's upper rung counts only as soon, and so waits behind relays, until five eighths of a segment's time are left. It believes a viewer's top three ranks for two segments at once, and then at the rate of play. Origins allow more, and copies get more from both.

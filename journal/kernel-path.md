@@ -62,3 +62,10 @@ delivery. An older, simpler generator did get 999,933 a second decided, at p99.9
 
 Overload feeds itself. Late answers bring repeated asks, which take more slots, and with few slots free each ask looks at up to 192
 holders. In one such collapse on the Xeon, sampling was 42% of the scheduler's CPU, against 3% on the EPYC at 700,000 a second.
+
+## Details, as of 0.6.0
+
+Each core runs on one event loop. An exception that escapes a core stops the process with status 70.
+
+On Linux, datagrams move in batches of 32, a burst passes through the kernel as one (from Linux 4.18), and sockets ask for [32 MiB of buffer](../docs/sizing.md) each way.
+Elsewhere a punch's first datagram cannot be kept short, so it may fail towards a bare Linux router.

@@ -42,3 +42,18 @@ Viewers start inside runs that were never granted, so asks come at their usual r
 first runs together would have been sixteen times the load. What becomes of a run is drawn when it is granted, so the box can be told the earliest end of
 its booking in one message, and a late message can only hide an excess, never invent one. The overload first took runs away from viewers whose extra ask
 went unanswered, and so never ended; those runs now go on.
+
+## Details, as of 0.6.0
+
+| Mix | The scheduler gets |
+|---|---|
+| `full` | Five boxes for each request a second, all with public addresses: 0.07 asks a request, each for five to seven boxes, with reviews, beats and rejoins. |
+| `homes` | The same behind routers, with notices, top-ups and copies, and a fifth of the viewers on a live stream through relays. Each live request brings 0.01 probes for the edge and 0.05 asks for the index's relays. Origins announce 200 other channels, in 0.016 datagrams a request. Each home polls the directory over HTTP every five minutes, on a new connection, and 11 in 14 then report what they have played. |
+
+A decision is a request that has boxes for its segment, by its own ask or its pool's. Latency is each ask's, from
+when it was due, repeats included; one that gets no boxes counts as 10 s. CPU is the whole scheduler process's. Boxes run the product's own
+membership. Viewers repeat an overdue ask at the next shard, but never turn to the origin, another region or a lower rung. The
+load runs for a run's length unscored, which `--cold` skips. `--overload` multiplies asks and beats for 10 s.
+
+`wrong` counts grants and passes with a bad MAC, key or mint, and grants for another run, on a pair that cannot connect, or on a box that has another address or term,
+neither shelves the run nor was told to carry it, has had that number before, or could take the grant too late. Each datagram that the generator dropped excuses one missing order; `unordered` counts them all.

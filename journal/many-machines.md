@@ -26,3 +26,17 @@ Groups for a real network have to be sized on it.
 Its heap of 56 GB was too small: the last seconds were mostly collections, so it was stopped at 243 s and its counters read from the running process.
 
 **Mistakes.** A record gathered before its drill had ended reported every promise broken, for missing evidence. Once, copying the program took so long that the start time had passed.
+
+## Details, as of 0.6.0
+
+The manual's drills ran on builds from 8c691d77 to 99ba6518, and its scenarios at 99ba6518, but for homes-region and the simulator's homes-hundred-light, at db2ae04. Its random faults ran at 27108cc, and its starred trials of real boxes at e04b115a, before wide packets.
+
+The drills' machines differ in speed by up to a factor of two, and their tunnels take part of each.
+
+The figures leave out a warm-up, in which every viewer starts within 4 s and the machines are full. Many machines' timers ran over 30 ms late at p99 with it counted, which the drill calls saturated.
+
+**The faults,** at the peak: a scheduler's machine lost power for 15 to 30 s, a ledger's machine was destroyed and replaced, and one region's homes were cut off from all others, servers included,
+for about 15 s. The first two cost next to nothing. The cut region had about four in five of all refusals, or more. Ten seconds after the cut its refusals had stopped on 997 machines, but on 108 **0.3% of its requests were still refused**, tailing off over a minute.
+
+**The two million boxes** are homes-hundred's kinds of box and its three storms, in 18 regions, with 90,000 viewers and a live crowd of 20,000. That is a fourteenth of [the full audience](../docs/sizing.md) for each box, and a hundredth of it in all.
+Schedulers used 6.8 cores, and the ledger's 15 replicas 3.6. Service took 50 s to settle after the start. Leases and receipts are sampled above 30,000 boxes.

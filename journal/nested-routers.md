@@ -53,3 +53,11 @@ costs an ordinary viewer half a round trip, and a pair of them start 105 ms late
 Two homes that each have one bare router still race as before, until each has lost its port once. So does a stall of over 120 ms.
 
 The trials `nested`, `hairpin`, `carrier-nat` and `same-router` got every segment from peers. `lost-notice` gave 72% and 100% on an overloaded machine, and 0.4.0 gave 72% beside the second.
+
+## Details, as of 0.6.0
+
+On the notice and the answer, both homes send. Each first sends a datagram that opens its own routers and dies on the way, since a bare Linux
+router that hears from the other first gives the port away. A home counts those routers, up to 16, by their ICMP answers to short-lived datagrams for its own public address;
+without answers it assumes one. It then leaves the other 15 ms to do the same. A home whose router may be bare, since it is behind several or has lost its port before, leaves 120 ms unless it hears from the other sooner.
+After an unanswered punch, a home asks an origin or another region which port it now has.
+Until it has echoed the token, the holder gets only three punches, and answers to its greetings.

@@ -33,3 +33,7 @@ The catalogue gives an on-demand title's segments, so an origin needs nobody's w
 through: 20 segments that were damaged on one of two origins each reached the gateway's caller in 37 to 63 ms. An emptied origin fetched 17,206 segments of about 5,300 small titles in 10 s, its start included.
 
 At first replaced editions counted as lacking too, so publishing a lost title again would have left its origins unhealthy for hours. They are repaired but not counted.
+
+## Details, as of 0.6.0
+
+A home avoids an origin that fails it. If its shard names only origins that have failed it, or that lack a channel's segments, or if no shard answers, a home takes its pass to the others. While no origin lends, as when all are starting, a request waits up to 8 s for one.

@@ -107,3 +107,20 @@ A fleet's profile is flat: the kernel 19%, the JVM itself 10 to 23%, the harness
 hashes 7 to 9%, Ed25519 5 to 6%, loops and sockets 4 to 5%. G1 with huge pages took 4.1 ms a request beside ZGC's 4.5, on the saturated machine.
 Nearly all of it is paid for each datagram, and by arithmetic a shrunken transfer has an acknowledgement for nearly every packet. Halving the cost
 takes fewer datagrams, which is the peer path's affair, and was not done.
+
+## Details, as of 0.6.0
+
+A thousand homes keep their connections, and fetch files by Zipf over loopback. nginx 1.22 serves the same files by TLS 1.3 with OpenSSL 3.0,
+taking turns with the origin on one core (`--cores 1`) of a 32-core AMD EPYC machine that other work kept saturated. A *cold* file is asked for
+once, and is in the kernel's cache but not the server's. Each figure is one run.
+
+At three times overload (`--seconds 5 --files 2000`, on an otherwise idle virtual machine whose host is shared), an origin finished 0.75, 0.79 and 0.88 of its
+best rate within a second. It turned all the rest away, 99% of them within 17 ms. The targets, twice nginx and 0.8 in every run, are missed.
+
+Headers and retransmissions are charged after each piece and within a second of the last, and nothing more leaves until they are earned. Datagrams are charged ahead of content.
+
+Bytes in socket buffers are kept within the burst. If stalled readers
+hold three quarters of it, those stalled for a second are dropped.
+
+An origin whose cores, disk or line are behind turns tickets away before it authenticates them: the lowest rank from 100 ms, and the highest from 280 ms; in a lasting overload, from as many places in a core's queue. From 50 ms it plans for only 90% of what it is sending,
+which `origin_able_bytes_per_second` shows. It keeps segments that are asked for twice in a quarter of its heap.

@@ -60,3 +60,14 @@ A pool needs a type with a length and an owner in all of those. A playing box th
 
 A profile before these changes, on a busy machine, had 0.075 cores outside the network thread: collections 0.018, the gateway and its playlists 0.029, reading and hashing 0.014, the directory 0.007, compilers and receipts 0.007.
 So the packet path alone cannot reach 0.07. About 0.02 of the whole was in the interpreter.
+
+## Details, as of 0.6.0
+
+A box that fills its uplink while it plays live: Verified goodput **86.5%**, and 90.0% after 100 s on a calmer machine; 0.4.0 has 74%
+
+Its footprint: **0.14 cores** and **131 MB**, and **0.11** and 127 in the shorter run; 0.4.0 has 0.16 and 139. On demand*, **142 MB**.
+
+With 100 ms and 1% loss, a box delivers **73%** of the line; 0.4.0 has 72%
+
+**Wide routes.** A box tries one wide packet of real data, and sends only those once one has arrived; content is then 95% of an Ethernet line. After a timeout, or six lost in a row,
+it halves what it has to repeat and goes back to narrow ones. It tries again after 0.1 s, and then four times as long each time, up to 7 minutes.

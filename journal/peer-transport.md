@@ -107,3 +107,8 @@ gets a small piece at a time, and the stalled are dropped when room runs short.
 The drill's fleet needs stalls, corruption, delay and silence. Hooks for these in the transport would be product code that
 only tests run. Instead the fleet decorates the `Dialer`, the segment store and the datagrams themselves. The one concession is
 `headDivisor`: with segments shrunk a thousand times, a full-size manifest would be a third of the traffic.
+
+## Details, as of 0.6.0
+
+A holder repeats its last step after 120 to 500 ms of silence, by how long sources have lately taken, and its proof, less and less often, for 32 s. One that is silent for 2 s loses its slot, and has 30 s more to prove what it got.
+A box that cuts an upload off sends the rest of its chunk with that last word, if it is at most 13 ms of the line.

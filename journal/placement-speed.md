@@ -188,3 +188,16 @@ so the runs show what it is worth, and not that it happens. The rates differ too
 
 **Polls now cost nearly as much as placing.** In one look at 20,000 a second on three busy cores, the shard took 0.17 cores, and the JDK's HTTP server 0.14 for 339 polls a second with their reports.
 Next to try: carry the directory's version and the played bytes in beats, and make runs longer for fewer notices, which are 0.56 of the 0.76 datagrams sent for a request.
+
+## Details, as of 0.6.0
+
+| `homes`, three runs | Requests a second | Asks a second | Requests per CPU-second | Asks per CPU-second | p99.9, ms |
+|---|--:|--:|--:|--:|--:|
+| One shard of 0.4.0, with that release's probes, announcements and polls, 204,000 boxes | 40,000 | 16,100 | 35,000; 51,000; 56,000 | 14,000; 20,700; 22,600 | 13; 4.0; 4.5 |
+
+That took turns with a build of 0.5.0 from before subscribed relays, whose figures are in the manual. The host was short of CPU during the first run of each.
+
+**Where we lose.** One core of the same machine gives these replies per CPU-second: a UDP echo in C with batched calls, 159,000 to 220,000; Debian's opentracker with one
+worker, 135,000 to 157,000 with 2 peers and 111,000 to 144,000 with 30; and a lease script in Redis, 24,000 to 44,000. So a scheduler places about half as many requests as opentracker
+answers, where the goal is twice as many, and a twentieth as many asks. Over half of its CPU is the kernel's. Unlike a tracker, it sends notices that open
+routers, and serves the directory over HTTP. The journal has every run, [on one shard](placement-speed.md#with-probes-announcements-and-polls) and [on four schedulers](placement-speed.md#after-pools).

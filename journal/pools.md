@@ -94,3 +94,10 @@ The bound adds up all boxes, and does not ask who holds what. A copy cannot help
 None of the 700 or so worlds that we tuned on showed this so plainly, and the rivals collapse there too, though in three of four by less.
 
 A box that queues a request for a round trip, and does not refuse it, was not built.
+
+## Details, as of 0.6.0
+
+An `Answer` has: Grants, a pass and its origin's address, other origins if their shares are small, the live edge and its age, and which shards are down: those that no origin hears, by the word of at least half. A home with another list of shards ignores that, and asks for the directory. For a minute after several schedulers are drained or put back, it also says that boxes are moving, and viewers then try the region's other shards too. An ask carries reviews.
+
+Of reviews: One viewer cannot sink a box: its complaints count once in a row, and less the more it
+complains. A home before 0.5.0 takes every manifest with a nonce for corrupt, so its word on that is not heeded. A box that is reported silent gets no grants until it answers the shard; if many do not, the shard calls the roll.

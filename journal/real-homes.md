@@ -48,3 +48,9 @@ their segment is asked for or left behind.
 Every writer used to open a file of every kind, so a scheduler's host that lost power left a dozen empty files, which had to be deleted by hand.
 Ignoring empty files would also pass an origin that had lost its egress. Writers that may be killed now make a file only for a first row, so
 an empty one means lost rows, and fails the promises that rest on its kind.
+
+## Details, as of 0.6.0
+
+In the manual's trials of real boxes: A star marks one run at e04b115a on a calm
+32-core virtual machine; the others are one to three runs on a busy one. The trials of a full uplink have four viewers and ten minutes to warm up, and their players retry.
+The starred figures predate wide packets.

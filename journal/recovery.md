@@ -63,3 +63,8 @@ This was the list at the time. For control, [`recover`](bugs/recover_reuses_home
 - `recover` opens no gap. A server that was away is merged only if control has made no later change.
 - Without `latest.backup`, a replay cannot be told from a new receipt. The ledger [now refuses](bugs/known_replay_paid_twice.md) to close.
 - Restoring a backup, closing a period and then restoring a *newer* backup is [now refused](bugs/known_newer_backup_never_paid.md).
+
+## Details, as of 0.6.0
+
+At 27108cc, `sim --random` on seeds 500,000 to 509,999 broke no promise. **56 of those 10,000 runs recovered late** (target 50): in 50 the top rung was not back 40 s after the last fault,
+in 3 service was not, and in 3 receipts were still waiting after 120 s. With 0.4.0's fixes to recovery, 2,004 other seeds broke no promise, and one recovered late.

@@ -32,3 +32,8 @@ at once when it grows by a quarter, which is two million steps for one on 195,00
 
 **A false alarm.** live-sharp copied a fifth more on two of the first three seeds. Three more showed that it has such episodes either way: before, it downgraded 46, 49, 16, 33, 327 and 31
 per 100,000, and after, 58, 49, 24, 35, 55 and 30.
+
+## Details, as of 0.6.0
+
+**homes-region, one whole region of 778,000 boxes in the storms, refused 446** (target 10) and downgraded 6,200, at db2ae04. It refused nothing until half its boxes left. The run took
+over two hours and 56 GB, and was stopped while receipts drained, so the promises were not judged. A sixth of it refuses 8.7 at ccaf7ef0, but only one request after its boxes leave. It downgrades 910, and keeps the five promises.

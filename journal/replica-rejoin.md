@@ -81,3 +81,38 @@ than it holds. With 1M boxes on 2-core machines, after a power cut to all three:
 | Twice the snapshot's size, at least 128 MiB | 8.7 s | 14.3, 16.5 and 20.6 s |
 
 Each row is one run, on separately started machines. Neither lost or doubled a receipt, of 56M each.
+
+## Details, as of 0.6.0
+
+**Power cuts on separate machines.** This was measured before 0.4.0. Three virtual machines (2 AMD EPYC cores, ext4) each ran a ledger and a control replica, near their limit. A fourth, with 4 cores, ran:
+
+    hearthcast bench ledger --cluster DIR --rate 300000 --boxes 1000000 --seconds 170 --threads 3
+
+Power was cut, dropping unflushed writes, to the leader, to a follower, and three times to all three; once a disk was emptied too. The run
+shows safety, not speed: receipts waited up to 111 s.
+
+| | |
+|---|---|
+| Receipts credited | 56,226,961 |
+| Balances that differed from what was acknowledged | 0 of 1,000,000 |
+| From the leader's cut to the next leader | About 1 s |
+| From one replica's start to caught up | 9.3 and 10.0 s |
+| From the start of all three to serving | 14.3, 16.5 and 20.6 s; 8.7 s without load |
+
+`StockRatisTest` shows unmodified Ratis losing commands to one empty or old disk;
+`LostDiskTest` runs the same story here.
+
+After `recover`, control carries on as after a restore. The term leaps by a billion, which is how the next leader knows.
+
+On every start, a replica:
+
+1. Checks its snapshot and log, and cuts the log back to its last sound entry. If that is before the last one that it acknowledged, the disk
+   counts as damaged; anything later is a torn write. It writes the newest file again before it joins, in case its last flush failed.
+2. Asks **both** others for their term and last entry. They answer even while starting.
+3. Fetches a snapshot if it has none, or the leader's log no longer reaches its own.
+4. Joins in the higher term, with its vote spent. Until it has caught up with the further log, it supports no candidate with a
+   shorter one, itself included.
+
+Any directory that an entry depends on is flushed with it.
+
+A replica whose full disk is freed rejoins with one peer, since the process remembers what it has promised.

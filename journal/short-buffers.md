@@ -57,3 +57,24 @@ an upload that was itself short of processor, which excused loss for 30 s. The t
 In virtual time that line is as before, but for one seed of 24.
 
 Next, trace a failing run on a machine whose load is steady, and let lasting trouble end an excuse early.
+
+## Details, as of 0.6.0
+
+Of the household's own upload: An earlier build once left it **33%** behind 5 ms.
+
+One controller paces all of a box's uploads, in equal turns, to keep 10 ms of queue on its line. It starts at 10 Mbps and keeps
+its rate from lease to lease. It falls to 0.2 Mbps while the household fills the line. A viewer's slow downlink holds back only
+that viewer. Losses at a queue, as behind a short buffer or CoDel, lower the 10 ms to as little as 1, unless they go on without a queue. At 10% loss the line is
+taken as full. Steady delay on an idle line is taken for a longer route within seconds.
+A router that queues each flow apart shares the line itself.
+
+A busy processor or Wi-Fi can blur delay by more than a short buffer holds. Once losses show that for half a second (4% of packets, or 1.2% on a line that lately lost none), each lowers a ceiling on the rate, to as little as 5% of the line,
+and the ceiling takes about 5 s to lift. A trial of five round trips at 85% of the line, after 3 s and then every 20 s, tells random loss from another upload; random loss is then excused for 30 to 120 s.
+An upload to a host 80 ms or more away loses too seldom for this, and keeps about 60%. On an overloaded machine it [can still fail](../docs/results.md#real-boxes-behind-routers).
+
+The queue is read from the times of arrival that a viewer reports, so a queue on the way back, as on the viewer's own uplink, costs nothing. If the round trip
+grows by more than a viewer admits, while 5% of packets are lost or the ceiling holds for a second, or its clock loses 50 ms, the box counts the whole round trip against it: for 30 s, and twice
+as long each further time.
+
+The household's limits count manifests, content and retransmissions; headers add 5 to 8%. While only its limit holds it back, a box asks for a pull every 50 ms or so, and otherwise for each burst.
+A burst is 6 ms of the line: 10 ms while several viewers keep it full, and as little as 1.3 behind a short buffer.

@@ -36,3 +36,11 @@ with the same refusals. Live renditions are exempt, since their lower rungs have
 Trying every pool at the top rung before any at a lower one takes up to five asks. Letting the neighbours lower first would
 take fewer, but leave the cap idle. With the full order, a region that has lost its pool plays about 3,260 kbps, where its
 link and the cap allow 3,200 and the few surviving boxes add the rest.
+
+## Details, as of 0.6.0
+
+| Short of | What happens |
+|---|---|
+| Boxes | Lowest rungs that are due cut off other uploads. Reading ahead always tries the top rung. A home lowers what it promises, by chance and a rung at a time, as its promises come late or its few tries find boxes full. Shards of a warm fleet order no run copies. Where a title has no cheap rung, the first copies for a crowd of 20 go before its viewers. |
+| The cap | The origin ranks transfers too, and a home that cannot wait is sent from a full one to one with room. The first copy of a lowest rung that a crowd awaits goes ahead of viewers, and further copies go behind them, unless it has not spread within 6 s. |
+| A region's inbound link | Each shard outside has an equal part of it. Past that, guests are granted only the lowest rung. If that is not cheap and three boxes in a row send it at under half its rate, a home leaves the link alone for 8 s. |

@@ -21,3 +21,14 @@ Each of these was seen once, and not traced or repeated. [The leads](leads.md#wi
 Others took a full machine or a very large fleet, and [their entries](known-lists.md) say what was tried. On overloaded hosts, the library has ended
 requests up to 0.5 s late, a channel has frozen for 11 s while origins crashed in turn, homes have been refused in a mass start and for a minute after a fault,
 and an upgrade has fetched 9% of a title from origins again. Calm drills [downgrade more](../docs/results.md#drills) than their target.
+
+## Details, as of 0.6.0
+
+These were measured with most of 0.4.0's fixes.
+
+| Case | Result |
+|---|---|
+| A gateway that is starved of CPU | At a load of 300 on 32 cores, 2 of 72 requests were silent for up to 7.5 s, against 7. On a calm machine the audit's slowest answer took 6.7 s. |
+| Origins that crash in turn, on a busy machine | A live channel has frozen for 11 s, against 8, much of it while the only origin left was starting. On a calm one it took 5.7 s. |
+| Boxes that have just restarted, on a busy machine | Their first uploads stall for about 0.4 s, and a viewer may take three segments from an origin. That can break the upgrade audit's limit of 5% of a title: it has measured up to 9%, and held on a calm machine. |
+| A shared link that is suddenly overloaded | More than the excess is refused for about 12 s, and for 30 s behind a queue of seconds |

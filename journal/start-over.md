@@ -30,3 +30,8 @@ The first row had a window of two hours, and the others one of five minutes, so 
 | **List it all at once as gaps, and fill them in** | The window's extent never changes. Taking a gap's tag away is a change that the RFC does not list either, but far from where players are. |
 
 A publisher that started on 3,651 segments of six rungs listed all of them within 8 s. An MPD still loses its past.
+
+## Details, as of 0.6.0
+
+A player 16 segments or more behind the edge is served in runs. The first viewer of such a run has it copied. Boxes keep it until it has been idle for
+half an hour, or they restart.

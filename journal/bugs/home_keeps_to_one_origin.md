@@ -22,3 +22,7 @@ The drill was not repeated, nor was a thin line on real processes.
 
 **A hole that it left.** A model tester of homes saw by reading that the check of a server's messages ended before the new list, so one that was cut short stopped a home.
 `NonsenseTest.norDoesAListOfSharesThatIsCutShortStopIt` was seen to fail before the check took it in.
+
+## Details, as of 0.6.0
+
+A viewer keeps to one origin, unless that one's share of the cap carries fewer than eight like it. The shard then names up to six, with their shares. The viewer turns from one that is full, and splits a segment that one could not send in time.
