@@ -55,3 +55,8 @@ A gzipped error page, or one with a NUL or in UTF-16 with no BOM, passed as ciph
 | Demand a known container unless the playlist has a key | Refuses every binary format that we do not know, and misses messages among encrypted segments. |
 | Demand whole AES blocks under a key | One message in sixteen passes. |
 | **Refuse what is gzip or too regular for ciphertext, and begins like no media, if its rendition's other segments are not so** | A live rendition's very first segment has no others. A message compressed in another way passes. |
+
+## Details, as of 0.6.0
+
+A compressed file without a `Content-Encoding` is refused. So is one of no known format, if another of its rendition has a known one, unless its manifest says that it is encrypted and it is whole blocks, of a size that such a segment can have.
+A live rendition's first segment is judged by another that is listed, and waits for one if it has text in it.

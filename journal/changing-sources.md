@@ -28,3 +28,11 @@ None was built, and no speed was measured.
 ## What is left
 
 A file that is replaced between the first look and its reading, with the same size and the same sample, passes for a copy.
+
+## Details, as of 0.6.0
+
+Each file's size and a sample of it are noted first, and checked at the end. One whose date or ETag has moved is read again and compared, and refused if that was before its first reading, unless the servers' versions go back and forth.
+
+A key with a new URL is compared if it can be read.
+
+When a listed live file grows: One that ends inside a packet or box, lacks its AES padding or falls short of its duration is waited for, until it has stood still for two segments' time. So is each of a low-latency MPD without a timeline, until the next is there. Otherwise the rest is added for players that have yet to fetch it, and that rung stays one segment behind from then on. Over HTTP, each is checked when the next is listed.

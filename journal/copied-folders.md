@@ -39,3 +39,7 @@ A clone of a whole disk, a snapshot that keeps births, and twins that both ran b
 ## Details, as of 0.6.0
 
 While a box has a term: A join under its id from another address is refused if the box answers a call within 250 ms, unless it brings the box's next term.
+
+A folder is known by its time of birth and that of its `seal`, or where the file system has none, by their inodes or its lock file's last change. A reboot, a remount, a
+rename, `chown` or a new container on the same volume changes nothing. A clone of a whole disk keeps those marks, so make images before a box's first start.
+Of such clones, a scheduler that hears both lets only one lend. Otherwise [the ledger](../docs/ledger.md#the-order-of-terms) pays both, and has one stand back.

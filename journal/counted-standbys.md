@@ -31,3 +31,11 @@ Needless leaps: when every origin restarts under a channel that has had a standb
 ## Tests
 
 `HandoverTest`, from `aPublisherThatWasOvertakenLeapsThoughNoOriginRemembersIt` on, and `ControlStateTest.anEditionFollowsOnlyTheOneThatItsPublisherKnew`.
+
+## Details, as of 0.6.0
+
+A running publisher keeps its edition through clean restarts of origins, even of all at once, and needs no control for that. It takes a new one if all that it reaches have restarted, and one has crashed, is on another disk or stays away,
+since a takeover may then be hidden. It leaps if a standby has claimed the edition, or is no longer there to say that it has not; or if they have lost it and it has no MPD. A long past does not count as lost while the spool or a silent keeper may have it. Before a leap drops an event's past or a window of a minute, origins that are away get 30 s. A standby holds such a leap back as long, if those in reach have restarted cleanly.
+Control counts each standby as it begins to wait, and lists a new edition only in place of the one that it carries on. Standbys of 0.4.0 are not counted, and a restored backup of control forgets the later ones.
+
+If the origins have lost every index, a standby leaps from the last that it read, after 5 s. Having read none, it begins a new programme. After a leap over lost segments, dash.js may have to reload. `tools/two-sites` tries this through cuts and crashes.

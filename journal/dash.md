@@ -51,3 +51,11 @@ In Chromium, on real processes, dash.js 5.2.1 and Shaka 5.3.8 each played these 
 - That a representation always has a duration or a timeline. Shaka Packager writes its first live MPD with neither.
 
 ffmpeg 5.1 drops one segment of Shaka Packager's static `$Time$` timelines, from disk as through the gateway. dash.js plays them to the end.
+
+## Details, as of 0.6.0
+
+After an encoder's restart: A period waits up to five segments for sound or pictures that the last one had, unless the MPD is ffmpeg's.
+
+While a channel's source or origins are down, players get its last manifest. After half its window, the gateway gives an MPD a deep window and its last period an end, which dash.js needs to go on later. Players keep that MPD until the channel has caught up, or has run for half a window (30 s at most).
+
+In a live MPD, each period's representations take over the last one's tracks. A period with no start yet waits for one.

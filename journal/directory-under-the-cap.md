@@ -50,3 +50,12 @@ On the wire, with two origins and two schedulers on three busy cores, 2,000 titl
 | Control down, and a scheduler restarted | 8 | 7.4 |
 
 The trial that showed 2,135 Mbps now shows 1.
+
+## Details, as of 0.6.0
+
+While homes of 0.4.0 fetch whole pages, a scheduler is given enough to send one in 2 s, out of half of the origins' part. A full page takes a cap of about 0.12 Mbps for each scheduler.
+
+With 1,000 homes, 20,000 titles and 400 Mbps, a change takes 2 s. Homes of 0.4.0 fetch whole pages, and need 40 s for one title and about an hour for `popularity`.
+
+Polls, catching up, second tries, new homes and what a player waits for
+have a queue each, and the last gets at least half of the share.

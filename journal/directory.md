@@ -89,3 +89,7 @@ and storing first would delay a revocation.
 
 The head still numbers each server by IPv4 address and port, and lists IPv6 beside that. So caches of 0.2.0 open unchanged, and one format
 serves throughout an upgrade. A server with no IPv4 takes a number from 0.0.0.0/8.
+
+## Details, as of 0.6.0
+
+If no scheduler will do, homes try those in `join.json`, and control within 100 polls. The directory lists control too. Only homes that prove their enrolment, as they do from 0.6.0 on, are told of changes at once.

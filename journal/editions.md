@@ -34,3 +34,7 @@ At first one stamp for the whole title said whose links were newer. A test found
 
 There is no reading ahead from the source: boxes stock every 128th segment, so it would mostly pay for bytes that nobody asked for. From nginx on the same machine, an uncached 1 MB segment reached the gateway's caller in
 25 ms (median of 80). A distant store has not been measured.
+
+## Details, as of 0.6.0
+
+An origin reads an in-place title's manifests again only every 5 s while that does not help.

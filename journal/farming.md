@@ -32,3 +32,14 @@ The ceiling is stored with the close, in the log, the snapshot and the payout's 
 so `init` now writes the time in the join file. The default, 20 Mbps around the clock, is a box's default upload rate: no box that keeps to that is ever held.
 
 **What is left.** A farmer with a changed program still earns what a 20 Mbps box would at full stretch, for each identity that it enrols. That needs tokens for each device, and a look at who a box's partners are.
+
+## Details, as of 0.6.0
+
+Of a period's ceiling: The length is measured twice: by the calendar of most of the first group's replicas, and by that of the host that runs `close`. A steady difference between them
+does not matter. If the lengths differ by over a minute plus 200 ppm, `close` refuses: correct the calendar, or give `--length-s`. After a restore a period begins at the
+last forgotten close, or at the `reconcile` if no file has that time.
+
+A live segment counts as 32 MiB, or 16 if an earlier release listed its track. One whose size the catalogue lacks counts as 32.
+
+A run's grant is worth
+  twice its segments and 12 more, each at the size of the largest, and a channel's 64 leases.

@@ -65,3 +65,7 @@ if indexes come ever longer after they were written, and before it answers 404.
 
 Only an edge that has moved within a segment and a quarter is final, since a scheduler may be cut off together with an origin. For an older one, the home asks up to four more of its
 region's schedulers, and one of another region if it may use those. If none knows better and one does not hear every origin, it asks up to four origins. It avoids for 32 s a shard that proves to be behind. An index that has stopped arriving makes way for a newer one.
+
+| Track | Holds |
+|---|---|
+| 254 | Live, once an index has reached 4 KiB: for each index, a delta that leads to it from any of the last four segments' time. A title with 253 renditions has none. |

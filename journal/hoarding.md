@@ -43,3 +43,6 @@ and must answer alike. A liar therefore holds as many slots as an honest home ha
 ## Details, as of 0.6.0
 
 A live viewer's upper rung counts only as soon, and so waits behind relays, until five eighths of a segment's time are left. It believes a viewer's top three ranks for two segments at once, and then at the rate of play. Origins allow more, and copies get more from both.
+
+A dishonest home can hold 30 slots through each shard. A shard sees grants and not leases, and an honest home with three pools
+  needs 30 grants, so the two look alike. A lower limit would stop nobody who can enrol a second home.

@@ -36,3 +36,7 @@ promise, and so do [`revoke` and `purge`](bugs/silent_server_lacks_revocation.md
 
 The next serial alone would pass a real serial with the wrong region. Control now keeps a byte for each home, 14 MB for the whole fleet. The check
 is made before the log and not in it, because 0.2.0's logs hold revocations of such ids, and must replay to the same versions.
+
+## Details, as of 0.6.0
+
+Homes' ids go on from the calendar, at 1,024 for each second since 2025. So they never repeat, if control's clock is right and homes enrol more slowly than that on average between two restores.

@@ -40,3 +40,8 @@ On the code before the inventory, the parent of 35be1a28, seeds 2 and 3 of CI's 
 
 A run of seeds 4 to 1,003 was cut short for lack of time, on a machine with a load of 300 or more. Of them 739 ran at 1489b13f, and another 56 once the catalogue told of ends. None failed; 205 were not run.
 Which those were was not recorded, so seeds 1,004 to 1,208 were run in their place. 190 passed, none failed, and 15 were cut off by the time allowed.
+
+## Details, as of 0.6.0
+
+A keeper must hold what a live title's newest signed index lists, including the segments of editions that were [taken over](../docs/publishing.md#a-standby). It knows that its own index is the newest if that
+is the end, if the publisher is still sending them, or once it has compared its disk with every origin that may have kept the title.

@@ -34,3 +34,15 @@ One run each, on three cores of a machine whose load was 100 to 170.
 Every origin asked all others for its lease. A channel that was new was compared with all forty. A failing upload was tried at all forty, which sent 34 times the mean to the one that still answered. A late copy was cancelled, and then repaired.
 Forty origins on three cores still failed uploads for two minutes after that, at 7 a second. Then they recovered, with one dead by then: the busiest took in 43 KB/s for a mean of 26, and all together got 399 TLS writes a second.
 They kept 5 to 23 channels each, for a mean of 15. Their chores took a core, probably ranking keepers, which are now remembered; that run was not repeated.
+
+## Details, as of 0.6.0
+
+An origin that is no keeper: For viewers it fetches each segment once, from its own site first and from the next keeper too after 0.2 s, and holds it for 30 s in up to an eighth of its heap.
+
+A claim has to reach past keepers too, but for those that the publisher knew to be retired.
+
+When a keeper is cut off from the others: The publisher sends each segment to the keepers that were left out, within about a second. That takes up to three times its line, until the keeper has lost its share of the cap and is passed over.
+
+While an origin of 0.4.0 is running, every origin keeps every channel.
+
+Up to four origins probe each other twice a second. More take turns, each within 20 s, but any whose call fails or takes 0.25 s is probed at once. So it can take that long to fetch a missed live copy, or for every origin to count a frozen channel.

@@ -54,3 +54,14 @@ Twelve real origins without homes, by their metrics: 98% of the cap was leased a
 
 Forty real origins on three cores never recovered from their start with the first version, 3a1355bd. Once control took over 0.5 s, each asked all the others, and had 92 calls under way, each costing
 a handshake when it timed out. Control now has 1.5 s, and one call at a time goes to each grantor. Forty have not been run since.
+
+## Details, as of 0.6.0
+
+Control cuts the share of an origin that has been silent for 6 s. Once most witnesses, most of control and more than half of the origins know of the cut,
+nobody can renew the old share. Control waits 9.5 s more, and gives it to the others. A new leader starts that wait again. The same wait ends any
+other share that was cut and not confirmed, so a dead origin holds up neither a lower cap nor a new origin.
+
+If just half of the origins are gone, those that were absent or standing back still get their even shares.
+
+A share can be moved like this only after its origin has told control that it keeps to leases. An origin does so within about a second of its first start, and again
+when schedulers or ledger replicas are added, removed or moved. So one of 0.4.0, or one that has never run, keeps its share, and in an upgrade nothing moves until more than half are new. Do not take an origin back to 0.4.0.

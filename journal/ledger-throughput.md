@@ -67,3 +67,11 @@ The host took more CPU away in two of the slow runs, but the third was undisturb
 - The ledger asks for huge pages. Applying batches alone, on a busy machine, only this stood out from the noise: about 340 ns a batch against 540.
 
 Checking a run's mint once for a whole batch was left out. The benchmark's batches are nearly all of one run, and would have flattered it: a pool spreads a viewer's segments over several boxes.
+
+## Details, as of 0.6.0
+
+In `bench ledger`: The load comes from another process and 1,024 addresses, on a fixed
+schedule, in batches of 5.2 receipts with 1% repeats. Every verdict and balance is checked, again after killing all replicas.
+
+On three 8-core virtual machines with 2M accounts and the load on a fourth, one search held 369,000 receipts a second for 15 s. No machine was over 45% busy, and their tunnels are the likely limit.
+At 260,000 a second, the leader's power was cut, and later its successor was cut off. The longest silence was 1.1 s, and all 26 million receipts were counted once.

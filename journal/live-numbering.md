@@ -35,3 +35,7 @@ One run of the audit's `takeovers`, on three cores: every rule held, and all 534
 - A player may get up to three segments of a time that it has seen from the other encoder.
 - The numbers are in memory. They are lost when the gateway restarts, opens eight other editions between two reloads, or is not asked for the channel for five minutes.
 - For an MPD, see [known_dash_timeline_rewritten](bugs/known_dash_timeline_rewritten.md).
+
+## Details, as of 0.6.0
+
+When an encoder has run on through an outage longer than its window, players get a discontinuity. A playlist without dates also keeps its old segments for 30 s.

@@ -85,3 +85,12 @@ A channel from a 0.4.0 publisher played in a new home through a new edition, and
 - A running publisher that moves to a new edition because all origins restarted leaps [only if they are empty](bugs/emptied_origin_sets_numbers_back.md). With one origin every restart is such a move, and a leap there would cost every `EVENT` its past.
   If older disks hide that a standby had overtaken it, that standby's players may have to reload.
 - A publisher of 0.4.0 that is restarted with plain `--live` starts its numbers again, and new gateways no longer hide that.
+
+## Details, as of 0.6.0
+
+At a channel's end: A publisher first asks control, and writes no end if it has been replaced. If control is silent for three segments' time, the word of all the channel's keepers will do. For players that were watching, an MPD first stays dynamic with a length for two update periods and 2 s, which Shaka Player needs to end.
+
+A publisher that cannot shut the last one out at every origin may have missed indexes that players have had. If its encoder is another, or the edition has had some other standby and no keeper can rule out that it wrote, it **leaps**: the window starts afresh
+at the newest segment, 100,000 numbers and 1,000 discontinuities or period ids further on, and as far again for each 12 hours since the last index that it knows. Playlists without dates get some.
+That drops an event's past while it runs. After its end, the publisher sends all that its encoder lists as a new programme, which replaces the recording only once it is whole and has all of that.
+hls.js, dash.js and ffmpeg's HLS reader play on, and Shaka Player's HLS waits about three segments. An MPD's times go by the clock, so a home that was cut off with the other publisher sees its last period replaced.

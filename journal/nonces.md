@@ -46,3 +46,7 @@ Two choices cannot be made from what the disks say, so both take the safe side.
 - **A live term** is taken only from an origin that vouches. After all origins restart, or the only one, a channel goes on in a new edition, and stands still if control is away too.
 - **A restored control** waits for every server, or for `control resume --cap-mbps`. The stated cap is part of the entry that resumes, so no directory is ever signed with the backup's. It counts as set, so a late server does not overrule it.
   The vote among disks has gone. `directory_second_hand` stays as a metric.
+
+## Details, as of 0.6.0
+
+A `publish` that is run again reads all its files, takes a new id, and has each origin move over what still matches.

@@ -17,3 +17,7 @@ Bodies are now streamed to other origins from the one array. Unfinished uploads 
 |---|---|---|
 | 4, 6, 128 MB | Out of heap | Lived, and a home was one segment behind the encoder |
 | 6, 10, 256 MB | Not run | Lived. The cores were nearly full, copies timed out, and a home's playlist got 503. |
+
+## Details, as of 0.6.0
+
+Live uploads, those handed over, other uploads, copies from other origins, and live and other copies for them each get a sixteenth of the heap, and unfinished uploads an eighth.

@@ -37,3 +37,12 @@ At first replaced editions counted as lacking too, so publishing a lost title ag
 ## Details, as of 0.6.0
 
 A home avoids an origin that fails it. If its shard names only origins that have failed it, or that lack a channel's segments, or if no shard answers, a home takes its pass to the others. While no origin lends, as when all are starting, a request waits up to 8 s for one.
+
+**Speed.** [Serving](../docs/performance.md#origins) is measured apart. These figures were measured on 0.3.0 and the builds before it. Two origins and the publisher shared one half-loaded 32-core machine.
+
+| Job | Took |
+|---|---|
+| `publish --library`: 300 titles of five 50 KB segments; the same again, unchanged | 4.1 s; 1.3 s |
+| `publish` of 96 MB through a 12 Mbps proxy, cut for 6 s, then killed and run again | 101 MB on the line |
+| `publish --live` against the demo, from a finished 1 MB segment to its index on the origin's disk | Median 22 ms, at most 38, of 21 |
+| An empty origin, from its start until healthy: 5,300 small titles, 17,206 segments | 10 s |

@@ -44,3 +44,10 @@ That still paid a replay twice after `--index`, and lost credit if a backup of a
 
 Counting copies in the total and in three buckets grew an account from 104 bytes to 136. With the receipts of runs, that cost 2% of the
 receipts per CPU-second: 255,000 and 256,000 against 261,000 and 262,000, at 400,000 a second from 2M boxes on six shared cores.
+
+## Details, as of 0.6.0
+
+Until it is reconciled the ledger closes nothing, and notes each receipt. While it has under half a million notes, it also asks boxes for each total's single leases, in case a forgotten period paid only some. After a million it lets them wait on the boxes. If the restore ran without
+`--index` and found `latest.backup`, it drops the notes instead, and can then take no other close's file.
+
+`reconcile` asks for `--accept-loss` when: `latest.backup` or the periods' own files show that the last close followed the restore of an older backup, or it may have, since the backup is from before 0.4.0, or no named period has a file from 0.6.0 or later; or a group lost a close by other means, such as old disks.

@@ -101,3 +101,6 @@ An `Answer` has: Grants, a pass and its origin's address, other origins if their
 
 Of reviews: One viewer cannot sink a box: its complaints count once in a row, and less the more it
 complains. A home before 0.5.0 takes every manifest with a nonce for corrupt, so its word on that is not heeded. A box that is reported silent gets no grants until it answers the shard; if many do not, the shard calls the roll.
+
+A shard remembers a home's ask numbers for two to four minutes of silence. An ask that is replayed later than that costs one answer's grants, which only
+that home could use.

@@ -38,3 +38,14 @@ Key servers were the hard case, since a title cannot play without the link, and 
 
 Hiding the names in playlists looked like enough. But a live index also lists each DASH segment under its source's path, beside the name that players use.
 So the tests search the whole index.
+
+## Details, as of 0.6.0
+
+A left key's URL may share a parameter's name with the package, as in `key?id=1`. Unless that is a credential's name, a value under 8 characters stays if it is another or the key server needs it.
+One goes if the key server or the source denies a caller without it, or it is long and a key file is not seen to need it. What may be either an id or a token is refused.
+
+No home gets a credential that the source repeats, plainly or in hex or base64. A cue or event that has one is left out, and anything else is refused, chapters and subtitles too. A credential is a value
+in a header, cookie or parameter with a name such as `Authorization`, `token` or `sig`. For a private source, so is any other that you gave of 12 characters or more, unless it is a time; any without which it answers 401 or 403, also in the URLs that it lists; and one that looks random, if it is a folder of the top URL or all that a caller needs to get a file.
+Short ones, from 4 characters on, are looked for only in a private source's names, ids, cues and links, and count if they are called a token, secret, password or authorization, or it denies a caller without them.
+
+Of key servers: On demand, a query that such a server ignores is dropped.

@@ -68,3 +68,22 @@ The price is that a theft nobody has noticed can forge receipts for at least 30 
 An older ledger took a mint that it did not know for a forgery. A receipt now names its form, and an unknown one gets no answer. Version
 0.2.0 would have ignored that field, so the batch has a new message id, which it drops. With new boxes and that ledger, 47 receipts
 waited, and all were credited once it was upgraded.
+
+## Details, as of 0.6.0
+
+A receipt's journey:
+
+1. The holder gives the box a proof of the bytes that it verified, within 30 s of the lease's end. It also proves its total for the grant so far.
+   The box keeps the latest total on disk, as one receipt for all those leases. Once it has sent that, each further lease has its own.
+   It keeps the leases' own proofs too, and sends them if a copy of its disk has claimed part of the total.
+   A late proof is dropped only if its grant has ended, and a receipt of a later term, or of a grant 27 later, has already gone.
+2. About 30 s after a receipt last grew, or up to 90 s on a busy box whose grant is still open, the box sends a batch: in lease order, one at a time, until answered. In an outage it backs off to one
+   datagram in 10 to 20 s, and afterwards sends some 15 batches a second.
+3. The leader checks the scheduler's mint and the holder's proof, commits with fsync on a majority, and answers.
+   A follower sends a box to the leader. If a box comes back unanswered, the follower itself takes batches there for 10 s, through the admin port.
+
+A receipt is expired if it is: Below what the ledger remembers, as a replay is, a total that only overlaps what was credited, as one from an old disk may, under a key [retired as stolen](../docs/security.md#rotate-keys), or under one that is lost: the ledger hears control, control has heard every server since its last restore, and the key does not come for a minute.
+
+The ledger remembers which leases were credited, in any order, for a box's last 27 grants, and up to 1,019 for a box that says it has more open.
+The box holds back any receipt that would push an open grant out of that memory, so no outage, lost answer or later grant expires an honest receipt.
+A new term of the same start does that to all of the last one's grants. The box ends such a grant within 80 s, so the wait is under 100 s.

@@ -49,3 +49,19 @@ there, it is told in turn. Stopping for good would let a clone that ran for a mi
 - Only a few starts of each kind were open. [Recent ones are now kept too](recent-starts.md).
 - Neither a blind start nor an ordinary one is told of the other, so [a blind start now ends](bugs/blind_clone_never_stands_back.md) once it can.
 - A lease whose own proof never reached the box is lost if its total overlaps.
+
+## Details, as of 0.6.0
+
+A starting box asks the ledger for its highest term and counts up from that, so its disk may be old or empty. If there is no answer,
+it lends anyway, in a range of ids that the ledger remembers apart, until 30 to 60 minutes after an answer comes. It does the same while a restored ledger takes notes, since a forgotten close may
+remember any term. Calendars only order these starts: one is taken for old if over 4,096
+earlier ones read a later time and the box has lost its disk since. The box then moves to a new term.
+
+A box on a [copy of a folder](../docs/box.md#copying-or-moving-it) lends nothing. Of boxes on clones of a whole disk, their scheduler lets one lend, and another takes over when it goes. Clones at different
+schedulers are all paid: the ledger tells a box whose start is under a later one, which then lends nothing for an hour. A twin that a scheduler has turned away moves to a range
+of its own, as if it had no answer.
+
+Of each kind, the ledger keeps open up to 64 earlier starts that it has heard within its group's last 268M receipts. However old they are, it keeps the box's highest start and two others,
+or eight once it has had so many, and four that were made without its answer.
+
+The ledger's memory: About 225 bytes a box, 48 for each earlier start that is remembered, one for each open grant past 27, 8 or 16 for each with a skipped lease, and 200 and 8 a start for one that has lent without the ledger's answer; 14M boxes take 3.4 GB of heap, 4.7 once each has started three times, and 0.7 more until a restore is reconciled

@@ -53,3 +53,7 @@ came only then would have cut the real segment to the page's length. It now take
 
 An origin renews an in-place title's cookies and uses its mirrors, but does not read manifests, so signed URLs that expire need another `publish`.
 A plain-text error sent as `text/plain` or as video is not recognised.
+
+## Details, as of 0.6.0
+
+Of live keys and maps: Over HTTP they are read again after a discontinuity or a pause.

@@ -219,3 +219,26 @@ A second jump in a row still stops reading ahead, which took fast-forward from 1
 
 A segment from the box's own disk never reached the viewer, which then advised the lowest rung for want of any measurement. Treating the disk as a floor alone would leave a player
 that starts on a stored low rung there for good. So the viewer is told, and advises the top unless it has lately met trouble. GStreamer went from 3 of 23 segments on the top rung to 24 of 24.
+
+## Details, as of 0.6.0
+
+In a shortage: A browser is warned while the top rung is still
+in hand, and the next is read ahead for it. With under a minute buffered it gets at most four times the top rung's rate, or the segment's own if that is higher,
+or it would be slow to believe in a shortage. Until another player starts, a live playlist lags by up to two segments for one with buffer to spare, so that relays have
+its upper rungs in time.
+
+A request ends sooner than 7 s on a box whose timers run late. Live players that get no redirects get an early 503 for a late upper rung, unless they have insisted on it.
+
+`tools/shortage/run --out DIR` plays rungs of 4, 2 and 1 Mbps in real players with default settings, through 40 s at
+1.8 Mbps each. These figures were measured on 0.3.0 and the builds before it, on a busy virtual machine:
+
+| Player | Runs that stalled | Chooses the top again within |
+|---|---|---|
+| hls.js 1.7.5 | 0 of 10 | 15 s |
+| Shaka Player 5.3.8 | 0 of 10 | 16 s |
+| Shaka, with `--shortage-s 85` | 0 of 10 | 20 s |
+| hls.js 1.4.14; with a fixed quality; Chromium's own player | 0 of 2 each | 2 s; never left it; 3 s |
+
+After a sudden cap (`tools/shortage/sudden`), hls.js stepped down in 9.1 to 9.7 s in four runs. Of twenty scripted players that joined a live stream on a cap of
+three streams, none stalled for 2 s in three runs on equal lines and three on mixed ones. Starts took 4 to 9 s. On equal lines, 16% to 61% of the last segments
+were on the lowest rung, and on mixed lines nearly all. There are no such figures for GStreamer, and Safari, ExoPlayer and televisions have never been tried.

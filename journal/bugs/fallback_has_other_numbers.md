@@ -24,3 +24,7 @@ hls.js, Shaka Player and ffmpeg each played through 2 and 20 such gaps. ffmpeg d
 
 **A second attempt** began by making gaps harmless, so that every such restart could get them. That [worked for VLC](vlc_quits_at_gap.md). But Video.js 8 has no code for `EXT-X-GAP` and takes an empty segment for an error, by its source; it was not run.
 It would pay at each takeover for what hls.js meets only when it is also cut off, so the gaps were not widened. What remains is for the gateway to read and renumber the fallback's playlist, which was not built. `LiveAdsTest.norDoesATwinEncoderThatTakesOver` is expected to fail.
+
+## Details, as of 0.6.0
+
+Gaps are added where an encoder goes back by less than a window, but not to its start. VLC does not know gaps, which is why it gets 204.

@@ -20,3 +20,7 @@ A copy with shorter deadlines too was expected to fail. On an idle machine it di
 
 **Second fix (K82, K83).** Warming more code would leave every other way of keeping that thread busy, such as a burst to verify or an application's callback. `Backstop` refuses from a thread of its own, with 4% of the time left, or 25 ms at most.
 It costs that thread, and a request that the core would have ended within that time is now `TOO_SLOW`. The case then held, in one run on a loaded machine. Its test is `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`.
+
+## Details, as of 0.6.0
+
+Promise 2 is kept by: The viewer's own timer, which fires with 8% of the time left, or up to 35% on a host whose timers have been late. In the library, a second thread refuses with 4% left, or 25 ms at most, if the first is busy.

@@ -19,3 +19,7 @@ It also left entries unread in a recording whose source had gone, and let a rest
 **Cost.** A player that seeks into the unread middle waits, where it skipped. A home of 0.5.0 answers 404 there, so homes are upgraded before publishers.
 A segment that turns out to be missing becomes a gap, which also changes a listed entry: players skip a gap, where a 404 would stop some.
 If the encoder restarts first, the unread middle stays a hole in the track, at which the library says `NOT_PUBLISHED`.
+
+## Details, as of 0.6.0
+
+A long window's past is read from both ends, also after a takeover. A segment that cannot be had becomes a gap. An MPD gets its past after its end, as after a leap.

@@ -12,3 +12,9 @@
 **Left.** The first question waits 10 s, until the origin calls its disk stuck.
 
 **Tests.** `HungOriginTest.anUploadReturnsToAnOriginThatFailedJustBeforeTheOtherHung`, which had been expected to fail, and `anUploadsChecksDoNotWaitForADiskThatHangs`. Both were seen to fail first.
+
+## Details, as of 0.6.0
+
+| When | `publish` |
+|---|---|
+| A read, listing or write at an origin has not returned in 10 s, and another's disk is well | A live publisher or [standby](../../docs/publishing.md#a-standby) takes it for one that is down, and no longer asks it what it holds. Any other gives it half a second. Until then, such a question waits for it. |

@@ -15,3 +15,11 @@ The tests of every earlier calendar bug pass unchanged. A copy of the case, with
 
 **Cost.** What is sent while the calendars differ counts in both months. A calendar that stays N whole months wrong, for N up to a year or two, leaves a limited box one allowance in N + 1 months.
 Nothing helps if both calendars are wrong.
+
+## Details, as of 0.6.0
+
+The box reckons the month from its calendar at its start, and follows a later jump only if
+a scheduler's agrees. A month counts from when either calendar first showed it, and while they differ the box keeps to both months' counts.
+So the limit holds if either is right, and a wrong one makes the box lend less. A calendar that has jumped back, or over a year ahead,
+carries the count on; the next real month starts from 0. After a jump back to before 2025, or by up to a year to a month that the box has not seen,
+a wrong month must first pass whole.

@@ -11,3 +11,10 @@
 **Test.** `AllowanceTest.aCountThatCouldNotBeReadIsTakenBackAtALaterStart` and the three after it; `DiskCacheTest.aListThatCannotBeReadCostsNoSegment`.
 
 **Cost.** While a count is assumed, `usage` has a third version, which 0.5.0 takes for damage.
+
+## Details, as of 0.6.0
+
+A file that cannot be read in three tries is kept as `NAME.unreadable`, with a number if that is taken. The cache's lists are rebuilt from its segments.
+The month's count is taken back once it can be read; until then a limited box uploads nothing, and `/health` says so.
+Each start takes back the receipts of such a file, if it can now be read. Until then the box lends in a
+[range of its own](../../docs/ledger.md#the-order-of-terms), so that they do not expire.

@@ -24,3 +24,8 @@ A model tester read that a full cap then looked part idle. The dashboard and the
 **Left.** A sudden rise is charged up to 0.5 s late, and what passes half of the cap not at all. Receipts and enrolment were [counted later](enrolment_passes_cap.md): they took 25 bits a second for each home, and 2 KB once. Twenty enrolments a second beside a full cap of 2 Mbps made it 2.15 (`enrolment_passes_cap`).
 
 **Test.** `PlacementUnderCapTest`, written with the fix. It does not cover the one line that lowers a real origin's limiter, which the runs above show.
+
+## Details, as of 0.6.0
+
+Shards tell origins what they send homes, at least every 0.4 s, and each origin leaves its part of that unused, or twice the last part while a shard is silent. A home takes under 1 kbps of it while idle, and about 10 while it searches in a shortage.
+Control and the ledger do the same for enrolment, 3 KB a home, and for answers to receipts. None of these is held back, since boxes could then serve nobody. Together they never take more than half of a share.

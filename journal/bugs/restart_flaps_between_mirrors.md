@@ -11,3 +11,7 @@
 **Test.** `SuccessionTest.throughLagLoopsGapsRestartsAndTakeoversPlayersGetEachSegmentOnce`.
 
 **Cost.** None beyond that entry's.
+
+## Details, as of 0.6.0
+
+Behind mirrors that lag: Each segment once. An older playlist counts as a restart only if nothing newer comes for four segments, and a restart waits one segment's time for the old run's end. Such a source's playlists are read ten times a segment.
