@@ -212,7 +212,25 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K153 | Not a bug | At 1489b13f the whole suite listed 14 tests as skipped. Each is an expected failure, and none lacked anything of the machine. |
 | K154 | Done | [A second reading](second-reading.md) put back what the changed tests had lost, and says which stay looser. [Another](impossible.md) judged the verdicts of "impossible". |
 | K93 | Judged at a sixth of a region, and not beyond | With 129,630 boxes, [all five promises were kept](bugs/region_keeps_refusing.md#a-sixth-at-ccaf7ef0). |
-| a12 | Not a bug, by reading | Boxes are scored by the prediction, as promised; only one in a thousand leaves within a minute. In a jam a silent source is still replaced, and a race would only [lengthen the shared queue](backing-off.md). |
+
+## Where a document promised less than the brief
+
+The same model listed twelve such places, and the brief's promise stands in each. These verdicts were gathered from the rows above, and nothing was run for them.
+
+| Id | About | Verdict | Rests on |
+|---|---|---|---|
+| a1 | A fallback's bytes are neither verified nor capped | The cap: impossible. Verifying: open, not tried, and with no failing test. | K34, K86, K136. Homes that reach no server can share no budget and get no hashes. For the others a proxy could verify, [so the redirect is a choice](impossible.md). The fallback is off by default. |
+| a2 | Promise 1's exceptions | The next programme: fixed. An id without a nonce that comes twice: fixed by refusal, but for ids from `Allocate` or `Load`, and after `recover`. A package replaced during `publish`: fixed, where the source shows it. A stolen key, a package half replaced beforehand, a file that looks finished and grows: impossible. | K31; K25, K130; K27; K64, K27, K29. `StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` is expected to fail. |
+| a3 | Late answers | A first fetch, and a busy network thread: fixed. A frozen process: impossible. A starved gateway: open, and a wider margin for it was not tried. The library under overload: not cleared. | K82, with `RolesTest.aRequestEndsThoughTheNetworkThreadIsBusy`; K135; K81, whose case `starved_box_answers_late` stays; K83, where fetches were still up to 4.5 ms late. |
+| a4 | Dropped ranges, long waits, and channels that stand still | A dropped range: impossible. Waits by redirect: unchanged, and judged by reading to be no bug, since each request is answered within 7 s. Standstills: several fixed, some open, and some not reached. | K80, whose case `long_range_is_dropped` stays; K113. Fixed: K67, K68, K104 and parts of K69, K107 and K109. Impossible: parts of K69. Open: K65, K105, K111, and K35's three cases. Not reached: K73, K106. |
+| a5 | Promise 3's exceptions | Clones: impossible until both are heard, and open for each hour after. Clocks' rates: the assumption stays, and no change was tried. A viewer that wakes, and grants beyond the slots: by reading no bug, since the box alone leases a slot. | K84, K129. `ClonesTest.ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends` is expected to fail. [Leases](leases.md) has the design, and K60 what grants let a liar hold. |
+| a6 | Disks and restores | Zeroed sectors, and credit written off unasked: fixed. Two old disks, and replays without the close's backup: impossible. Every copy lost, and so `recover` or a restore: outside the promise's assumption. | K6, K8, K9; K6, K24, K66, K141; K7. `LostDiskTest` and `LedgerRestoreTest` have the tests. |
+| a7 | Work that is not paid | Overlapping totals, clones' receipts, overtaken proofs and late keys: fixed. Proofs over 30 s late, one router, stolen or lost keys, and over 64 later starts: impossible. The excess over the ceiling: a choice, and it stays credited. | K11, K13 to K17; K15 to K17; K54, K138. `ClonesTest.aReceiptIsPaidBehindAnyNumberOfLaterStarts` is expected to fail. |
+| a8 | What the cap leaves out | Placement, enrolment and receipts: fixed up to half of the cap, but open while their senders are cut off from the origins. The kernel's own packets and retransmissions, and a cap of 0: impossible. The least rate above 0: a choice. Origins' datagrams to shards: not reached. | K85, K133, K88. `PlacementUnderCapTest.andForACrowdThatComesDuringTheCut` and the case `cut_control_enrols_past_cap` are expected to fail. Traffic between servers goes to no home. |
+| a9 | The cap's assumptions | A removed scheduler, and a slewed clock: fixed. A hidden freeze, an untrue `--stopped`, and programs of 0.4.0: impossible. Systems other than Linux: not reached. | K87, K88, K89, K134, and `SlewedClockTest`. No machine was really suspended. |
+| a10 | Silent drops, and refusals beyond the excess | Idle origins: fixed. An unanswered request for the directory: impossible. One world in sixteen, and an overloaded link with a long queue: open. Asks that a shard drops: unchanged; the viewer's own timer still ends each request. A home without UDP: not reached. | K98, K131; K90; K94, K95, whose tests in `SearchTest` and `OverloadTest` are expected to fail; K120. |
+| a11 | 30 ms at p99.9 only; nothing at full scale | Not reached, but for a sixth of a region, which kept the five promises in the simulator | K93, K97. No whole region or full audience was run, and the slowest thousandth of decisions was not examined. Most figures are still those of 0.3.0; [three benchmarks](costs-of-0.6.0.md) were timed against 0.5.0. |
+| a12 | The predictor's horizon; no hedging in a jam | Not a bug, by reading | Boxes are scored by the prediction, as promised; only one in a thousand leaves within a minute. In a jam a silent source is still replaced, and a race would only [lengthen the shared queue](backing-off.md). |
 
 ## Leads without an id
 
