@@ -142,12 +142,17 @@ record Losses(
     /** The same for its settings, of which {@link Gaps} would bring back every revocation, and a later epoch's keys whole. */
     ServerSettings sparing(ServerSettings theirs, ServerSettings ours) {
         long since = Gaps.partedIn(ours, theirs);
-        AdmissionKeys keys = changedIn.getOrDefault(THEFT, 0L) >= since
-                ? fromEpoch(ours.keys().epoch(), theirs.keys())
-                : theirs.keys();
+        AdmissionKeys keys = isStolenSince(since) ? fromEpoch(ours.keys().epoch(), theirs.keys()) : theirs.keys();
         Set<Long> revoked = new LinkedHashSet<>(keys.revoked());
         revoked.removeIf(home -> changedIn.getOrDefault(revocation(home), 0L) >= since);
         return theirs.with(keys.withRevoked(revoked));
+    }
+
+    /** A retirement of stolen keys also covers the epoch that control took for the latest, if the server has a later one. */
+    ServerSettings retiring(ServerSettings theirs, ServerSettings ours) {
+        return isStolenSince(Gaps.partedIn(ours, theirs))
+                ? theirs.with(fromEpoch(theirs.keys().epoch(), theirs.keys()))
+                : theirs;
     }
 
     /**
@@ -210,6 +215,10 @@ record Losses(
 
     boolean isPublishedSince(int title, long since) {
         return changedIn.getOrDefault(edition(title), 0L) >= since;
+    }
+
+    private boolean isStolenSince(long since) {
+        return changedIn.getOrDefault(THEFT, 0L) >= since;
     }
 
     /** No notes are kept once every server has been heard, so a disk that turns up after that overrules nothing. */

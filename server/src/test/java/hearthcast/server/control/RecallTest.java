@@ -633,7 +633,7 @@ class RecallTest {
 
         running.add(cluster.follow(origin));
         eventually("it is heard", () -> control.listing().settings().keys().epoch() == 2);
-        assertThat(control.listing().settings().keys().masters()).containsOnlyKeys(1, 2);
+        assertThat(control.listing().settings().keys().masters()).containsOnlyKeys(2);
     }
 
     @Test
