@@ -121,6 +121,29 @@ class LedgerRestoreTest extends LedgerStories {
     }
 
     @Test
+    void norIsItWhenTheLastCloseIsFoundLateAndLacksAPeriodOfTheBackup() throws Exception {
+        start(1);
+        credit(ANN, 0);
+        String monday = backup("monday");
+        ledger("close", "here");
+        credit(ANN, 1);
+        String tuesday = backup("tuesday");
+        Files.move(cluster.payoutsDir(), dir.resolve("forgotten"));
+        restoreOnEachHost(monday);
+        ledger("reconcile", "--nothing-paid");
+        credit(ANN, 2);
+        ledger("close", "there");
+        Path offsite = Files.move(cluster.payoutsDir(), dir.resolve("offsite"));
+        restoreOnEachHost(tuesday);
+        ledger("reconcile", "--paid", "there");
+        copyFolder(offsite, cluster.payoutsDir());
+
+        assertThat(refusal("reconcile", "--paid", "there", "--accept-replays")).contains("--accept-loss");
+        ledger("reconcile", "--paid", "there", "--accept-replays", "--accept-loss");
+        ledger("close", "next");
+    }
+
+    @Test
     void aCloseThatDiedAfterItsBackupIsPaidFromThatAndOnlyOnce() throws Exception {
         start(1);
         credit(ANN, 0);

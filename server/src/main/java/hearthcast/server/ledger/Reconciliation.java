@@ -163,7 +163,10 @@ public final class Reconciliation {
         boolean adopts = hasEvidence
                 && ours.takesNotes()
                 && proven.containsAll(ours.periods().closedNames());
-        if ((adopts || (hasEvidence && !news.isEmpty())) && !word.acceptsLoss() && !latest.continues(group, ours)) {
+        boolean writesOff = adopts
+                || !news.isEmpty()
+                || (word.acceptsReplays() && ours.basis().awaitsLeases());
+        if (hasEvidence && writesOff && !word.acceptsLoss() && !latest.continues(group, ours)) {
             throw new BadInput("ledger group " + group + " was restored from a backup that " + otherHistory(latest)
                     + ": `hearthcast ledger reconcile --paid " + proven.getLast()
                     + " --accept-loss` goes on from that close, and gives up what only the backup held");
