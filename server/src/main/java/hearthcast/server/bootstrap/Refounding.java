@@ -59,60 +59,14 @@ public final class Refounding {
         for (Path dir : dirs) {
             if (Files.exists(dir)) {
                 Replica.makePrivate(dir);
-                if (isFixed(dir)) {
-                    earlier.add(swapContents(dir, dir.resolve(dir.getFileName() + suffix)));
-                    continue;
-                }
-                earlier.add(Files.move(dir, dir.resolveSibling(dir.getFileName() + suffix)));
+                earlier.add(FixedFolder.setAside(dir, suffix));
             }
-            DurableFiles.rename(draft(dir), dir);
+            FixedFolder.moveIn(draft(dir), dir);
         }
         return earlier;
     }
 
-    /** A folder without a snapshot counts as empty, so the old one goes first, and the new one comes last. */
-    private static Path swapContents(Path dir, Path aside) throws IOException {
-        DurableFiles.createFolder(aside);
-        for (Path file : contents(dir, dir)) {
-            DurableFiles.rename(file, aside.resolve(file.getFileName()));
-        }
-        DurableFiles.sync(dir);
-        for (Path file : contents(draft(dir), dir).reversed()) {
-            DurableFiles.rename(file, dir.resolve(file.getFileName()));
-        }
-        return aside;
-    }
-
-    /** The snapshot first, and nothing that stays: the lock, the file system's own, and what is named after {@code dir}. */
-    private static List<Path> contents(Path folder, Path dir) throws IOException {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> !file.endsWith(FolderLock.FILE) && !file.endsWith("lost+found"))
-                    .filter(file -> !file.getFileName().toString().startsWith(dir.getFileName() + "."))
-                    .sorted(Comparator.comparing(file -> !file.endsWith("snapshot")))
-                    .toList();
-        }
-    }
-
-    /** A mount point cannot be renamed, and renaming a link would leave its disk behind. */
-    private static boolean isFixed(Path dir) {
-        return Files.exists(dir) && (Files.isSymbolicLink(dir) || isMountPoint(dir));
-    }
-
-    /** No file can be renamed out of one. The device's number would miss a bind mount. */
-    private static boolean isMountPoint(Path dir) {
-        Path probe = dir.resolve(dir.getFileName() + ".probe");
-        try {
-            Files.write(probe, new byte[0]);
-            Files.delete(Files.move(probe, dir.resolveSibling(probe.getFileName()), StandardCopyOption.ATOMIC_MOVE));
-            return false;
-        } catch (IOException e) {
-            IoUtil.delete(probe.toFile(), true);
-            return e instanceof AtomicMoveNotSupportedException;
-        }
-    }
-
     private static Path draft(Path dir) {
-        String name = dir.getFileName() + ".restoring";
-        return isFixed(dir) ? dir.resolve(name) : dir.resolveSibling(name);
+        return FixedFolder.annex(dir, ".restoring");
     }
 }

@@ -46,8 +46,11 @@ public final class Replicas {
 
     /** Only for a group that has never run. */
     public static void create(UUID cluster, Server server, Path dataDir) {
-        Replica.create(
-                dir(dataDir), cluster, group(server), server.index() % ClusterSpec.REPLICAS, new First(server.role()));
+        createIn(dir(dataDir), cluster, server);
+    }
+
+    private static void createIn(Path dir, UUID cluster, Server server) {
+        Replica.create(dir, cluster, group(server), server.index() % ClusterSpec.REPLICAS, new First(server.role()));
     }
 
     /** The three replicas of this one's group, in order. */
@@ -129,10 +132,18 @@ public final class Replicas {
         if (Files.exists(dir.resolve("log"))) {
             // Left by a start that came too early, or an attempt that was cut short.
             try (FolderLock _ = FolderLock.take(dir)) {
-                DurableFiles.rename(dir, dir.resolveSibling("replica.unfounded-" + System.currentTimeMillis()));
+                FixedFolder.setAside(dir, ".unfounded-" + System.currentTimeMillis());
             }
         }
-        create(cluster.clusterId(), ledger, dataDir);
+        if (FixedFolder.is(dir)) {
+            Path draft = FixedFolder.annex(dir, ".founding");
+            DurableFiles.deleteTree(draft);
+            createIn(draft, cluster.clusterId(), ledger);
+            Replica.makePrivate(dir);
+            FixedFolder.moveIn(draft, dir);
+        } else {
+            createIn(dir, cluster.clusterId(), ledger);
+        }
         return true;
     }
 

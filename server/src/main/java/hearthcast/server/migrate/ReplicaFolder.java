@@ -1,5 +1,6 @@
 package hearthcast.server.migrate;
 
+import hearthcast.server.bootstrap.FixedFolder;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
@@ -17,7 +18,8 @@ import java.nio.file.Path;
 
 /**
  * One replica's data on this host, locked. Its new folder is made beside it, and the old one is moved aside only when that is
- * complete. So after an interruption there is either the old folder, or a complete new one.
+ * complete. So after an interruption there is either the old folder, or a complete new one. A {@link FixedFolder}
+ * has both inside it.
  */
 final class ReplicaFolder implements AutoCloseable {
     /** A file in the old folder, made once all three replicas have been seen migrated. */
@@ -26,6 +28,7 @@ final class ReplicaFolder implements AutoCloseable {
     private final Resources locks = new Resources();
     private final StoppedReplica.Seat seat;
     private final Path dir;
+    private final boolean isFixed;
     private final Path draft;
     private final Path ready;
     private final Path kept;
@@ -34,16 +37,18 @@ final class ReplicaFolder implements AutoCloseable {
     ReplicaFolder(ClusterDir cluster, Server server, Path dataDir) throws IOException {
         seat = seatOf(cluster, server);
         dir = Replicas.dir(dataDir);
-        draft = sibling(".migrating");
-        ready = sibling(".migrated");
-        kept = sibling(Migration.KEPT);
+        isFixed = FixedFolder.is(dir);
+        draft = annex(".migrating");
+        ready = annex(".migrated");
+        kept = annex(Migration.KEPT);
         try {
-            boolean isMovedAside = Files.exists(ready) && Files.exists(kept);
+            boolean isMovedAside = !isFixed && Files.exists(ready) && Files.exists(kept);
             if (isMovedAside && !Files.exists(dir)) {
                 DurableFiles.rename(ready, dir);
             }
             if (Files.exists(dir)) {
                 locks.add(FolderLock.take(dir));
+                new ContentSwap(dir).finish(kept);
             }
             content = new StoppedReplica(dir, seat);
             if (isMovedAside
@@ -69,6 +74,7 @@ final class ReplicaFolder implements AutoCloseable {
     static boolean isPending(Path dataDir) throws IOException {
         Path dir = Replicas.dir(dataDir);
         return StoppedReplica.hasEarlierFormat(dir)
+                || new ContentSwap(dir).hasBegun()
                 || Files.exists(dir.resolveSibling(dir.getFileName() + ".migrated"));
     }
 
@@ -112,10 +118,17 @@ final class ReplicaFolder implements AutoCloseable {
         Replica.makePrivate(dir);
         Files.deleteIfExists(dir.resolve(ALL_DONE));
         if (Files.exists(kept)) {
-            DurableFiles.rename(kept, sibling(Migration.KEPT + "-" + System.currentTimeMillis()));
+            DurableFiles.rename(kept, annex(Migration.KEPT + "-" + System.currentTimeMillis()));
         }
-        DurableFiles.rename(dir, kept);
-        moveIn();
+        if (isFixed) {
+            ContentSwap swap = new ContentSwap(dir);
+            swap.begin(ready);
+            swap.finish(kept);
+            content = new StoppedReplica(dir, seat);
+        } else {
+            DurableFiles.rename(dir, kept);
+            moveIn();
+        }
     }
 
     @Override
@@ -143,10 +156,10 @@ final class ReplicaFolder implements AutoCloseable {
     }
 
     private Path scratch() {
-        return sibling(".fetched");
+        return annex(".fetched");
     }
 
-    private Path sibling(String suffix) {
-        return dir.resolveSibling(dir.getFileName() + suffix);
+    private Path annex(String suffix) {
+        return isFixed ? dir.resolve(dir.getFileName() + suffix) : dir.resolveSibling(dir.getFileName() + suffix);
     }
 }

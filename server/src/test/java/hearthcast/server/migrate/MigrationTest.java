@@ -1,5 +1,6 @@
 package hearthcast.server.migrate;
 
+import hearthcast.server.bootstrap.FixedFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -210,6 +211,69 @@ class MigrationTest {
         assertThat(beside(0, Migration.KEPT).resolve("group-migrated")).exists();
     }
 
+    @Test
+    void foldersThatLeadToOtherDisksAreMigratedThere() throws Exception {
+        byte[] expected = migratedAndPutBack();
+        byte[] old = Files.readAllBytes(snapshots().getFirst());
+        cutLog(2, 300);
+        List<Path> disks = moveToOtherDisks();
+
+        onEachHost();
+        migration.ofFolder();
+
+        assertThat(disks).allSatisfy(disk -> assertThat(disk.resolve("snapshot")).hasBinaryContent(expected));
+        assertThat(disks.getFirst().resolve("replica" + Migration.KEPT + "/snapshot"))
+                .hasBinaryContent(old);
+        assertThat(replica(0)).isSymbolicLink();
+        try (Resources running = new Resources()) {
+            startControl(running);
+            assertThat(totals(startLedger(running))).isEqualTo(printed("total"));
+        }
+    }
+
+    /** Replica 0 has begun to move its new files in, and 1 to move its old ones out. */
+    @Test
+    void soTheyAreAfterAnInterruptionAndNoServerStartsOnHalfOfOne() throws Exception {
+        List<Path> disks = moveToOtherDisks();
+        migration.ofFolder();
+        byte[] expected = Files.readAllBytes(snapshots().getFirst());
+        for (int index = 0; index < 2; index++) {
+            Path disk = disks.get(index);
+            Path kept = disk.resolve("replica" + Migration.KEPT);
+            Path next = Files.createDirectory(disk.resolve(index == 0 ? "replica.entering" : "replica.next"));
+            for (Path file : FixedFolder.contents(disk, replica(index))) {
+                if (index == 1 || !file.endsWith("log")) {
+                    Files.move(file, next.resolve(file.getFileName()));
+                }
+            }
+            Files.copy(kept.resolve("identity"), disk.resolve("identity"));
+        }
+        Files.move(disks.get(1).resolve("replica" + Migration.KEPT + "/log"), disks.get(1).resolve("log"));
+        assertThatThrownBy(() -> LedgerServer.start(dir, 0, dir.dataDir(ledger(0)), List.of()))
+                .hasMessageContaining("hearthcast migrate");
+
+        assertThat(migration.ofFolder()).isTrue();
+
+        assertThat(snapshots()).allSatisfy(snapshot -> assertThat(snapshot).hasBinaryContent(expected));
+        assertThat(migration.ofFolder()).isFalse();
+        try (Resources running = new Resources()) {
+            startControl(running);
+            assertThat(totals(startLedger(running))).isEqualTo(printed("total"));
+        }
+    }
+
+    @Test
+    void anAddedGroupIsFoundedOnItsOtherDiskAfterAStartThatCameTooEarly() throws IOException {
+        Path disk = Files.createDirectories(temp.resolve("disk/log")).getParent();
+        Path data = Files.createDirectory(temp.resolve("added"));
+        Files.createSymbolicLink(Replicas.dir(data), disk);
+
+        assertThat(Replicas.createAdded(dir, ledger(0), data)).isTrue();
+
+        assertThat(disk.resolve("snapshot")).exists();
+        assertThat(Replicas.createAdded(dir, ledger(0), data)).isFalse();
+    }
+
     /** Replica 0 is done and has the furthest log, 1 is between its two renames, and 2 has half of a new folder. */
     @Test
     void aMigrationThatWasCutShortIsFinishedByTheNext() throws Exception {
@@ -302,6 +366,15 @@ class MigrationTest {
                                         .region("r", 2, 1, Region.UNLIMITED)
                                         .build()
                                 : dir.spec()));
+    }
+
+    private List<Path> moveToOtherDisks() throws IOException {
+        List<Path> disks = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            disks.add(Files.move(replica(index), temp.resolve("disk-" + index)));
+            Files.createSymbolicLink(replica(index), disks.getLast());
+        }
+        return disks;
     }
 
     private byte[] migratedAndPutBack() throws IOException {
