@@ -1,5 +1,8 @@
 package hearthcast.server.origin;
 
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.TreeMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -17,6 +20,7 @@ record Links(int title, Permit permit, List<SourceLink> links) {
     /**
      * @param stamp rises with every change, so that origins agree on whose are the newer
      * @param amends the stamp that a publisher's links gave it, if its headers have been changed since, or 0
+     * @param changes the latest of each header that has been changed since, oldest first
      * @param earlier while a title is linked anew, what its older links need, oldest first
      */
     record Permit(
@@ -27,11 +31,20 @@ record Links(int title, Permit permit, List<SourceLink> links) {
             long amends,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Change> changes,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
             List<Permit> earlier) {
         static final Permit NONE = new Permit(SourceAccess.NONE, 0, List.of());
 
+        record Change(SourceAccess.Header header, long stamp) {
+            private String subject() {
+                return header.toString().toLowerCase(Locale.ROOT);
+            }
+        }
+
         Permit(SourceAccess access, long stamp, List<Permit> earlier) {
-            this(access, stamp, 0, earlier);
+            this(access, stamp, 0, List.of(), earlier);
         }
 
         /** The stamp of the last change to the links themselves. */
@@ -41,11 +54,8 @@ record Links(int title, Permit permit, List<SourceLink> links) {
 
         /** What two origins agree on: the permit of the newer links, with any headers that were given after them. */
         Permit mergedWith(Permit other) {
-            Permit later = other.stamp > stamp ? other : this;
-            Permit sooner = other.stamp > stamp ? this : other;
-            return later.linkStamp() >= sooner.linkStamp()
-                    ? later
-                    : sooner.amended(later.access.headers(), later.stamp);
+            Permit newer = other.linkStamp() > linkStamp() ? other : this;
+            return newer.amended(Stream.concat(changes.stream(), other.changes.stream()));
         }
 
         boolean isNewsTo(Permit other) {
@@ -73,17 +83,32 @@ record Links(int title, Permit permit, List<SourceLink> links) {
                     .allMatch(one -> one.access.withHeaders(headers) == null)) {
                 return null;
             }
-            return amended(headers, nextStamp());
+            long now = nextStamp();
+            return amended(Stream.concat(changes.stream(), headers.stream().map(header -> new Change(header, now))));
         }
 
-        private Permit amended(List<SourceAccess.Header> headers, long newStamp) {
-            return new Permit(
-                    accessWith(headers),
-                    newStamp,
-                    linkStamp(),
-                    earlier.stream()
-                            .map(old -> new Permit(old.accessWith(headers), old.stamp, List.of()))
-                            .toList());
+        private Permit amended(Stream<Change> known) {
+            List<Change> latest = latestOfEach(known.filter(change -> change.stamp > linkStamp()).toList());
+            return latest.equals(changes)
+                    ? this
+                    : new Permit(
+                            accessWith(latest),
+                            latest.getLast().stamp,
+                            linkStamp(),
+                            latest,
+                            earlier.stream()
+                                    .map(old -> new Permit(old.accessWith(latest), old.stamp, List.of()))
+                                    .toList());
+        }
+
+        /** One command may give a header several values. */
+        private static List<Change> latestOfEach(List<Change> all) {
+            Map<String, Long> stamps = all.stream().collect(Collectors.toMap(Change::subject, Change::stamp, Math::max));
+            return all.stream()
+                    .filter(change -> stamps.getOrDefault(change.subject(), 0L) == change.stamp)
+                    .distinct()
+                    .sorted(Comparator.comparingLong(Change::stamp).thenComparing(Change::subject))
+                    .toList();
         }
 
         SourceAccess accessFor(SourceLink link) {
@@ -94,8 +119,15 @@ record Links(int title, Permit permit, List<SourceLink> links) {
                     .access;
         }
 
-        private SourceAccess accessWith(List<SourceAccess.Header> headers) {
-            return Objects.requireNonNullElse(access.withHeaders(headers), access);
+        private SourceAccess accessWith(List<Change> latest) {
+            SourceAccess changed = access;
+            for (List<Change> together : latest.stream()
+                    .collect(Collectors.groupingBy(Change::stamp, TreeMap::new, Collectors.toList()))
+                    .values()) {
+                changed = Objects.requireNonNullElse(
+                        changed.withHeaders(together.stream().map(Change::header).toList()), changed);
+            }
+            return changed;
         }
 
         private Permit next(SourceAccess changed, List<Permit> kept) {

@@ -26,6 +26,40 @@ class PermitTest {
     }
 
     @Test
+    void onlyTheHeadersThatWereGivenJoinThem() {
+        Permit stale = new Permit(with("X-Token: old", "X-Key: old", "X-Dropped: old"), 1, List.of());
+        Permit fresh = new Permit(with("X-Token: old", "X-Key: new"), 2, List.of());
+        Permit changed = stale.withHeaders(with("X-Token: new").headers());
+
+        assertThat(fresh.mergedWith(changed).access().headers())
+                .containsExactlyInAnyOrderElementsOf(
+                        with("X-Token: new", "X-Key: new").headers());
+        assertThat(changed.mergedWith(fresh)).isEqualTo(fresh.mergedWith(changed));
+    }
+
+    @Test
+    void twoOriginsThatEachMissedTheOthersHeaderEndWithBoth() {
+        Permit both = new Permit(with("X-Token: old", "X-Key: old"), 1, List.of());
+        Permit one = both.withHeaders(with("X-Token: new").headers());
+        Permit other = both.withHeaders(with("X-Key: new").headers());
+
+        Permit agreed = one.mergedWith(other);
+
+        assertThat(agreed.access().headers())
+                .containsExactlyInAnyOrderElementsOf(
+                        with("X-Token: new", "X-Key: new").headers());
+        assertThat(other.mergedWith(one)).isEqualTo(agreed);
+        assertThat(List.of(both, one, other, agreed)).noneMatch(each -> each.isNewsTo(agreed));
+    }
+
+    @Test
+    void aHeaderThatWasReplacedIsNotKept() {
+        Permit again = amended.withHeaders(access("newest").headers());
+
+        assertThat(Json.MAPPER.writeValueAsString(again.mergedWith(amended))).doesNotContain("\"new\"", "\"old\"");
+    }
+
+    @Test
     void aLaterPublishOutranksThem() {
         Permit published = amended.next(access("newest"));
 
@@ -40,6 +74,10 @@ class PermitTest {
             assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(one), Permit.class))
                     .isEqualTo(one);
         }
+    }
+
+    private static SourceAccess with(String... headers) {
+        return SourceAccess.of(URI.create("http://first.example/"), List.of(), List.of(headers), "");
     }
 
     private static SourceAccess access(String token, String... otherHosts) {
