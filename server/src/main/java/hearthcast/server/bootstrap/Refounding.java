@@ -2,23 +2,18 @@ package hearthcast.server.bootstrap;
 
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
-import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Resources;
 import hearthcast.raft.Replica;
 import hearthcast.raft.StateMachine;
 import java.io.IOException;
-import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** Founds stopped replicas anew, from a backup's state. What they held before is moved aside, never deleted. */

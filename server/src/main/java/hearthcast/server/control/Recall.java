@@ -247,7 +247,11 @@ final class Recall implements AutoCloseable {
                 // One server's disk may be old too, so it cannot end a doubt about the token.
                 boolean isTokenKnown =
                         !now.settings().keys().enrolmentTokenHash().equals(EnrolmentToken.NONE);
-                ServerSettings told = withLaterToken(log.state().losses().retiring(theirs.settings(), now.settings()), theirs.version(), now, isTokenKnown);
+                ServerSettings told = withLaterToken(
+                        log.state().losses().retiring(theirs.settings(), now.settings()),
+                        theirs.version(),
+                        now,
+                        isTokenKnown);
                 log.commit(
                         ControlEntry.REPEATABLE,
                         log.state().losses().unheard().isEmpty()

@@ -7,7 +7,7 @@ import hearthcast.transport.net.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** An origin's part of the {@link ReplicaEgress}, which it makes up for over the next half second. Thread-safe. */
+/** An origin's part of the {@link ReplicaEgress}, which it makes up for over the next half second, or the next second if it has too little room. Thread-safe. */
 public final class Dues {
     static final String ROUTE = "/shares/dues";
     private static final long OVER_US = 500_000;
@@ -16,6 +16,9 @@ public final class Dues {
 
     private final Deque<Due> dues = new ArrayDeque<>();
     private long totalBytes;
+    private double arrearsBytes;
+    private long unpaidBytesPerS;
+    private long askedUs;
 
     public void serve(AdminServer admin) {
         admin.route("POST", ROUTE, Access.SERVER, 0, request -> {
@@ -29,13 +32,21 @@ public final class Dues {
                         this::totalBytes);
     }
 
-    /** What the origin has to leave unused now. */
-    public synchronized long bytesPerS(long nowUs) {
+    /** What the origin has to leave unused until it asks again, out of the most that it can. */
+    public synchronized long bytesPerS(long mostBytesPerS, long nowUs) {
+        arrearsBytes = Math.clamp(
+                arrearsBytes + (double) unpaidBytesPerS * (double) (nowUs - askedUs) / 1e6,
+                0,
+                (double) mostBytesPerS * OVER_US / 1e6);
+        askedUs = nowUs;
         dues.removeIf(due -> nowUs >= due.untilUs);
-        return dues.stream().mapToLong(Due::bytes).sum() * 1_000_000 / OVER_US;
+        long owed = dues.stream().mapToLong(Due::bytes).sum() * 1_000_000 / OVER_US;
+        long paid = arrearsBytes > 0 ? mostBytesPerS : Math.min(owed, mostBytesPerS);
+        unpaidBytesPerS = owed - paid;
+        return paid;
     }
 
-    private synchronized void add(int bytes, long nowUs) {
+    synchronized void add(int bytes, long nowUs) {
         dues.add(new Due(bytes, nowUs + OVER_US));
         totalBytes += bytes;
     }

@@ -1,6 +1,5 @@
 package hearthcast.server.migrate;
 
-import hearthcast.server.bootstrap.FixedFolder;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
@@ -11,6 +10,7 @@ import hearthcast.raft.LogHistory;
 import hearthcast.raft.Replica;
 import hearthcast.raft.StateMachine;
 import hearthcast.raft.StoppedReplica;
+import hearthcast.server.bootstrap.FixedFolder;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
 import java.nio.file.Files;

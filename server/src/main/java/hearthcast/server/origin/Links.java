@@ -1,16 +1,16 @@
 package hearthcast.server.origin;
 
-import java.util.Comparator;
-import java.util.Locale;
-import java.util.TreeMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.server.source.SourceAccess;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,8 @@ record Links(int title, Permit permit, List<SourceLink> links) {
         }
 
         private Permit amended(Stream<Change> known) {
-            List<Change> latest = latestOfEach(known.filter(change -> change.stamp > linkStamp()).toList());
+            List<Change> latest = latestOfEach(
+                    known.filter(change -> change.stamp > linkStamp()).toList());
             return latest.equals(changes)
                     ? this
                     : new Permit(
@@ -103,7 +104,8 @@ record Links(int title, Permit permit, List<SourceLink> links) {
 
         /** One command may give a header several values. */
         private static List<Change> latestOfEach(List<Change> all) {
-            Map<String, Long> stamps = all.stream().collect(Collectors.toMap(Change::subject, Change::stamp, Math::max));
+            Map<String, Long> stamps =
+                    all.stream().collect(Collectors.toMap(Change::subject, Change::stamp, Math::max));
             return all.stream()
                     .filter(change -> stamps.getOrDefault(change.subject(), 0L) == change.stamp)
                     .distinct()
@@ -125,7 +127,9 @@ record Links(int title, Permit permit, List<SourceLink> links) {
                     .collect(Collectors.groupingBy(Change::stamp, TreeMap::new, Collectors.toList()))
                     .values()) {
                 changed = Objects.requireNonNullElse(
-                        changed.withHeaders(together.stream().map(Change::header).toList()), changed);
+                        changed.withHeaders(
+                                together.stream().map(Change::header).toList()),
+                        changed);
             }
             return changed;
         }

@@ -301,7 +301,8 @@ public final class OriginProcess implements AutoCloseable {
         // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
         origin.with(core -> {
             long share = share();
-            long left = core.lessPlacement(share, dues.bytesPerS(Loop.nowUs()), shrink);
+            long room = core.lessPlacement(share, 0, shrink) - core.lessPlacement(share, share * shrink, shrink);
+            long left = core.lessPlacement(share, dues.bytesPerS(room * shrink, Loop.nowUs()), shrink);
             placementBytesPerS = share - left;
             pacer.setCap(left);
         });

@@ -1,6 +1,5 @@
 package hearthcast.server.migrate;
 
-import hearthcast.server.bootstrap.FixedFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.ledger.Balance;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.bootstrap.ClusterBuilder;
+import hearthcast.server.bootstrap.FixedFolder;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlBackup;
@@ -221,7 +221,8 @@ class MigrationTest {
         onEachHost();
         migration.ofFolder();
 
-        assertThat(disks).allSatisfy(disk -> assertThat(disk.resolve("snapshot")).hasBinaryContent(expected));
+        assertThat(disks)
+                .allSatisfy(disk -> assertThat(disk.resolve("snapshot")).hasBinaryContent(expected));
         assertThat(disks.getFirst().resolve("replica" + Migration.KEPT + "/snapshot"))
                 .hasBinaryContent(old);
         assertThat(replica(0)).isSymbolicLink();
@@ -248,7 +249,9 @@ class MigrationTest {
             }
             Files.copy(kept.resolve("identity"), disk.resolve("identity"));
         }
-        Files.move(disks.get(1).resolve("replica" + Migration.KEPT + "/log"), disks.get(1).resolve("log"));
+        Files.move(
+                disks.get(1).resolve("replica" + Migration.KEPT + "/log"),
+                disks.get(1).resolve("log"));
         assertThatThrownBy(() -> LedgerServer.start(dir, 0, dir.dataDir(ledger(0)), List.of()))
                 .hasMessageContaining("hearthcast migrate");
 
