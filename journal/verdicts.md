@@ -12,7 +12,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K4, the origins in reach lack an edition that can come back | Fixed | `HandoverTest.aLongPastIsKeptWhileItMayYetComeBack`; [entry](bugs/spooled_event_leaps.md) |
 | K4, every origin crashes under a waiting standby | Fixed | `HandoverTest.anEventWithAStandbyKeepsItsPastThroughACrashOfEveryOriginIfItsPublisherLives`; [entry](bugs/crash_with_standby_drops_event.md) |
 | K4, a leap where another publisher may have written unseen | Fixed for the recording, if the encoder lists the past; impossible in the running playlist | Numbers that players may have had cannot be used again, and a playlist's numbers have no holes. `HandoverTest.anEventThatLeaptHasItsStartWhileItRuns` is expected to fail. [Entry](bugs/leap_cuts_recording.md) |
-| K4, past 50,000 segments | Open; no new attempt | It needs an index in pages, which is a new format for every home. `LiveAdsTest.anEventOfAnyLengthKeepsItsStart` is expected to fail. [Entry](bugs/event_index_grows.md) |
+| K4, past 50,000 segments | Fixed for a recording that small boxes can play; open beyond that, and while it runs | The rest needs an index in pages, which is a new format for every home. `LiveAdsTest.anEventOfAnyLengthHasItsStartWhileItRuns` and `FullWindowTest.aRecordingOfAnyLengthHasItsStart` are expected to fail. [Entry](bugs/full_window_cuts_recording.md) |
 | K5, HLS | Fixed | `LongPastTest.aSuccessorReadsWhatWasStillOwed`; [entry](bugs/restart_leaves_past_as_gaps.md) |
 | K5, an MPD leaves out what came before its publisher | Fixed for the recording; open while it runs | A timeline that grows backwards stopped VLC. `LongPastTest.aRunningMpdHasWhatCameBeforeItsPublisher` is expected to fail. [Entry](bugs/late_mpd_lacks_start.md) |
 | K6, zeroed sectors | fixed | `LostDiskTest.twoLogsWhoseLastAcknowledgedEntryIsZeroedWaitForTheOperator`; [entry](bugs/zeroed_sectors_lose_credit.md) |

@@ -437,7 +437,7 @@ class LiveAdsTest extends CdnStage {
     @ExpectedToFail(
             value = "one index holds the whole window, and must fit a small box",
             withExceptions = AssertionError.class)
-    void anEventOfAnyLengthKeepsItsStart(@TempDir Path folder) throws Exception {
+    void anEventOfAnyLengthHasItsStartWhileItRuns(@TempDir Path folder) throws Exception {
         overfillAnEvent(folder);
 
         assertThat(playlist("v.m3u8")).contains("\n0.ts");

@@ -278,7 +278,7 @@ public final class LiveChannel {
         try {
             if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
                 remake = stream.hasDroppedPast()
-                        ? new Remake(destination, stream, new LiveStream(input, 0, env, notices), notices, nowMs)
+                        ? new Remake(destination, stream, LiveStream.ofAll(input, env, notices), notices, nowMs)
                         : null;
                 state = remake == null ? State.ENDED : state;
             }

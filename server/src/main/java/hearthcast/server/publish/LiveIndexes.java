@@ -16,6 +16,12 @@ final class LiveIndexes {
 
     private @Nullable IndexDeltas deltas;
     private int next;
+    private int lastBytes;
+
+    /** Of the last one that was written, unpacked. */
+    int lastBytes() {
+        return lastBytes;
+    }
 
     /** The number that the next one gets. */
     int next() {
@@ -41,6 +47,7 @@ final class LiveIndexes {
     List<Part> write(TitleIndex index, int segmentMs, long nowMs) {
         int sequence = next++;
         byte[] fields = index.toFields();
+        lastBytes = fields.length;
         byte[] packed = TitleIndex.pack(fields);
         Part whole = new Part(TrackLayout.INDEX_TRACK, sequence, packed);
         if (packed.length >= IndexDeltas.WORTH_FROM_BYTES) {

@@ -217,9 +217,22 @@ public final class LiveStream {
         return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
     }
 
-    /** Whether the encoder still lists segments that a leap or a late start kept from players. */
+    /** A fresh stream for a {@link Remake}, whose window never slides. */
+    static LiveStream ofAll(Input input, LiveEnv env, Consumer<String> notices) {
+        LiveStream whole = new LiveStream(input, 0, env, notices);
+        whole.live.keepAll();
+        return whole;
+    }
+
+    /** Of its last index, unpacked. */
+    int indexBytes() {
+        return indexes.lastBytes();
+    }
+
+    /** Whether the encoder may list segments that a leap, a late start or a full window kept from players. */
     boolean hasDroppedPast() {
         return live.notes.containsKey(Remake.LATE_NOTE)
+                || live.notes.containsKey(Remake.FULL_NOTE)
                 || (live.notes.containsKey(Remake.LEAP_NOTE) && !live.shortened.isEmpty());
     }
 
@@ -242,6 +255,7 @@ public final class LiveStream {
                 Remake.LEAP_NOTE,
                 (note, _) -> from.leap() != null ? "" : index.notes().get(note));
         live.notes.compute(Remake.LATE_NOTE, (note, _) -> index.notes().get(note));
+        live.notes.compute(Remake.FULL_NOTE, (note, _) -> index.notes().get(note));
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {

@@ -69,6 +69,7 @@ final class LiveTitle {
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
 
     private boolean isWindowFull;
+    private boolean keepsAll;
 
     LiveTitle(Input input, InstantSource calendar, Consumer<String> notices) {
         this(new PackageFiles(input, true), calendar, notices);
@@ -129,14 +130,20 @@ final class LiveTitle {
 
     /** How many segments each rendition's window may have. */
     synchronized int mostSegments() {
-        return MOST_SEGMENTS / Math.max(1, tracks - TrackLayout.FIRST_MEDIA_TRACK);
+        return keepsAll ? Integer.MAX_VALUE : MOST_SEGMENTS / Math.max(1, tracks - TrackLayout.FIRST_MEDIA_TRACK);
+    }
+
+    /** For one that nobody follows while it grows. */
+    synchronized void keepAll() {
+        keepsAll = true;
     }
 
     synchronized void onWindowFull() {
+        notes.put(Remake.FULL_NOTE, "");
         if (!isWindowFull) {
             isWindowFull = true;
             notices.accept(
-                    "The window has reached %,d segments, and slides from now on; publish the finished package for all of it"
+                    "The window has reached %,d segments, and slides from now on; have the encoder keep its start"
                             .formatted(MOST_SEGMENTS));
         }
     }

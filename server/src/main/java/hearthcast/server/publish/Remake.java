@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /**
- * Gives an event that has ended the past that a {@link Leap} or a late start left out, as a new programme from all that its encoder lists. That
+ * Gives an event that has ended the past that a {@link Leap}, a late start or a full window left out, as a new programme from all that its encoder lists. That
  * is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
  */
 final class Remake {
@@ -18,6 +18,12 @@ final class Remake {
 
     /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
     static final String LATE_NOTE = "began at";
+
+    /** In those of a programme whose window has grown as long as a running one may. */
+    static final String FULL_NOTE = "slid";
+
+    /** What a box with 1 GB can unpack. With more, its household could play nothing of the recording. */
+    private static final int MOST_INDEX_BYTES = 7 << 20;
 
     /** How long the encoder or the cluster may fail it. */
     private static final long PATIENCE_MS = 60_000;
@@ -64,12 +70,17 @@ final class Remake {
         if (!whole.source().hasEnded()) {
             throw new BadInput("the encoder has not finished");
         }
-        if (whole.poll(destination, nowMs)) {
+        boolean goesOn = whole.poll(destination, nowMs);
+        if (whole.indexBytes() > MOST_INDEX_BYTES) {
+            throw new BadInput(
+                    "all of it is more than a box with 1 GB can play; publish the finished package in parts");
+        }
+        if (goesOn) {
             workedMs = nowMs;
             return true;
         }
         if (!recording.isPartOf(whole.recording())) {
-            throw new BadInput("the encoder does not have all of it ");
+            throw new BadInput("the encoder does not have all of it");
         }
         destination.list(whole.described(), new Predecessor(ended.id()));
         notices.accept(ended.name() + "'s recording has its start again, in a new edition");
