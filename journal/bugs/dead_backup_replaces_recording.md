@@ -10,9 +10,8 @@ A standby whose own encoder had died during the event did the same.
 **Fix.** A standby replaces no title until it has seen its encoder make a segment. A plain publisher waits likewise if its encoder lists some of the recording.
 With wholly other content it still starts at once: that is how an operator replaces a title, as with a finished encoder.
 
-**Tests.** `RerunTest.aRungThatDiedBeforeTheOthersRestartedIsNotTheNextEvent` and `norIsAStandbysOwnEncoderThatDiedWithoutAnEnd`, both seen to fail first.
+**Tests.** `RerunTest.aRungThatDiedBeforeTheOthersRestartedIsNotTheNextEvent` and `norIsAnotherEncoderThatDiedWithoutAnEnd`, both seen to fail first.
 
 **Cost.** With segments of over 5 s, a standby starts the next event up to one segment later. An MPD whose segments only the clock lists counts as running.
 
-**Left,** as a second model tester showed on real processes. A dead encoder still replaces the recording if its MPD is such a one, or if a plain publisher finds none of the recording in the 40 s that it takes.
-For the second, a plain publisher should always wait for a segment. That delays every next event by one, which several tests forbid, and it was not tried for lack of time. `RerunTest.aPlainPublisherOnAnotherEncoderThatDiedLeavesTheRecordingAlone` is expected to fail.
+A second model tester showed [three triggers that this left](dead_encoder_still_replaces_recording.md).

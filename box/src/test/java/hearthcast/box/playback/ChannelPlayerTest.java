@@ -528,6 +528,7 @@ class ChannelPlayerTest extends ChannelStage {
         encoder.ladder(HIGH, LOW);
         encoder.segment(0, HIGH, LOW);
         start(encoder, "top.mpd", false);
+        pass(STEP_MS);
         encode(1, HIGH, LOW);
         Thread.sleep(250);
 

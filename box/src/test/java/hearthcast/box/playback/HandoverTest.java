@@ -108,7 +108,10 @@ class HandoverTest extends ChannelStage {
 
         running.clear();
         nowMs += 3_600_000;
-        publisher(encoder("b", 5), "top.mpd", false);
+        ScriptedEncoder next = encoder("b", 4);
+        publisher(next, "top.mpd", false);
+        pass(STEP_MS);
+        next.segment(4, HIGH, LOW);
         pass(SEGMENT_MS);
         cluster.list(current().withNonce(new Nonce(1, 3)));
 
@@ -172,6 +175,10 @@ class HandoverTest extends ChannelStage {
 
         publisher(next, "top.m3u8", false);
         pass(STEP_MS);
+        if (why.equals("abandoned")) {
+            next.segment(3, HIGH, LOW);
+            pass(STEP_MS);
+        }
 
         assertThat(current().programme()).isNotEqualTo(first.programme());
         assertThat(String.join("", index(current()).playlists().values()))

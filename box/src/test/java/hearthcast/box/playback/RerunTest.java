@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher is started under the name of a channel that has ended. */
 class RerunTest extends ChannelStage {
@@ -49,6 +49,10 @@ class RerunTest extends ChannelStage {
 
         LiveChannel next = start(encoder, manifest, false);
         pass(STEP_MS);
+        if (!hasEnded) {
+            encoder.segment(1, HIGH, LOW);
+            pass(STEP_MS);
+        }
 
         assertThat(states.get(next)).isEqualTo(State.PUBLISHING);
         assertThat(cluster.current("tv").programme()).isNotEqualTo(recording.programme());
@@ -149,20 +153,52 @@ class RerunTest extends ChannelStage {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"top.m3u8", "top.mpd"})
-    void norIsAStandbysOwnEncoderThatDiedWithoutAnEnd(String manifest) throws Exception {
+    @CsvSource({"top.m3u8, false", "top.m3u8, true", "top.mpd, false", "top.mpd, true"})
+    void norIsAnotherEncoderThatDiedWithoutAnEnd(String manifest, boolean standby) throws Exception {
         Title recording = record(manifest, 3);
         ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
         dead.ladder(HIGH, LOW);
         dead.segment(0, HIGH, LOW);
 
-        LiveChannel again = start(dead, manifest, true);
+        LiveChannel again = start(dead, manifest, standby);
         pass(UNTIL_ENDED_MS);
         assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
 
         dead.segment(1, HIGH, LOW);
         pass(UNTIL_ENDED_MS);
         assertThat(states).containsEntry(again, State.PUBLISHING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneWhoseSegmentsTheClockGoesOnListing(boolean standby) throws Exception {
+        Title recording = record("top.mpd", 3);
+        long diedMs = nowMs;
+        ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
+        dead.write("top.mpd", """
+                <MPD type='dynamic' availabilityStartTime='%s' minimumUpdatePeriod='PT2S' timeShiftBufferDepth='PT600S'>
+                  <Period id='p' start='PT0S'><AdaptationSet contentType='video'>
+                    <SegmentTemplate duration='2' startNumber='0' media='$Number$.m4s'/>
+                    <Representation id='v' bandwidth='900000'/>
+                  </AdaptationSet></Period>
+                </MPD>
+                """.formatted(Instant.ofEpochMilli(diedMs - 6_000)));
+        for (int segment = 0; segment < 3; segment++) {
+            Files.writeString(dead.folder.resolve(segment + ".m4s"), "b " + segment);
+        }
+        pass(1_000);
+
+        LiveEnv env = new LiveEnv(() -> Instant.ofEpochMilli(nowMs), Runnable::run);
+        Input input = new Input(dead.manifests("top.mpd"), SourceAccess.NONE);
+        running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
+        pass(UNTIL_ENDED_MS);
+        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
+
+        for (int segment = 13; segment < 17; segment++) {
+            Files.writeString(dead.folder.resolve(segment + ".m4s"), "b " + segment);
+            pass(ScriptedEncoder.SEGMENT_MS);
+        }
+        assertThat(states).containsEntry(running.getLast(), State.PUBLISHING);
     }
 
     @Test
@@ -179,22 +215,6 @@ class RerunTest extends ChannelStage {
         start(encoder, "top.m3u8", false);
 
         assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("unpublish it first");
-        assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "it shares nothing with the recording, so it passes for the next event",
-            withExceptions = AssertionError.class)
-    void aPlainPublisherOnAnotherEncoderThatDiedLeavesTheRecordingAlone() throws Exception {
-        Title recording = record("top.m3u8", 3);
-        ScriptedEncoder dead = new ScriptedEncoder(folder.resolve("b"), "b");
-        dead.ladder(HIGH, LOW);
-        dead.segment(0, HIGH, LOW);
-
-        start(dead, "top.m3u8", false);
-        pass(UNTIL_ENDED_MS);
-
         assertThat(cluster.current("tv").id()).isEqualTo(recording.id());
     }
 

@@ -458,6 +458,7 @@ public final class LiveChannel {
         boolean isDue = !begun && news != null && nowMs - readyMs >= START_GRACE_MS;
         if (isDue && news != null && news.current != null && !lookout.isSeenToRun()) {
             tellOnce(LiveStart.waitsToReplace(name));
+            lookout.sample(nowMs);
         } else if (isDue) {
             stream = newStream();
             begun = true;

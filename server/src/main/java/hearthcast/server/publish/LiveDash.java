@@ -27,6 +27,10 @@ final class LiveDash implements LiveManifest {
     private final LiveLanes lanes;
     private final LiveIntake intake;
     private final SourceClock clock;
+
+    /** When it was first read, by the calendar. */
+    private final long openedMs;
+
     private @Nullable Mpd source;
     private boolean isEnded;
 
@@ -51,6 +55,7 @@ final class LiveDash implements LiveManifest {
         this.lanes = new LiveLanes(title, file.file().path());
         this.intake = new LiveIntake(title, timeline, players, lanes);
         this.clock = new SourceClock(title);
+        this.openedMs = title.calendar.millis();
     }
 
     @Override
@@ -80,6 +85,7 @@ final class LiveDash implements LiveManifest {
             pace(nowMs);
         }
         boolean hasTaken = takes && intake.take(mpd, nowMs);
+        sightedMs = hasTaken && intake.clockedUntilMs() > openedMs ? nowMs : sightedMs;
         if (takes && intake.isDenied()) {
             file.onDenied();
         }
@@ -103,8 +109,8 @@ final class LiveDash implements LiveManifest {
     }
 
     @Override
-    public boolean isSeenToRun() {
-        return sightedMs != NEVER || timeline.edge().isClocked();
+    public boolean isClocked() {
+        return timeline.edge().isClocked();
     }
 
     /** Where only the clock lists segments, those up to the players' last are passed over whoever made them. */

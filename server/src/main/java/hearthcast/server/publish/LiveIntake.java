@@ -51,6 +51,7 @@ final class LiveIntake {
 
     private boolean hasUntaken;
     private boolean isDenied;
+    private long clockedUntilMs = Long.MIN_VALUE;
 
     LiveIntake(LiveTitle title, LiveTimeline timeline, PlayersMpd players, LiveLanes lanes) {
         this.title = title;
@@ -73,6 +74,11 @@ final class LiveIntake {
     /** Whether the source refused a segment in the last round. */
     boolean isDenied() {
         return isDenied;
+    }
+
+    /** The date at which the newest segment ends that only the clock listed, and that was there. */
+    long clockedUntilMs() {
+        return clockedUntilMs;
     }
 
     /** Why some representations cannot be taken. */
@@ -222,6 +228,9 @@ final class LiveIntake {
                 Series series = period.series.get(one.key());
                 period.add(series != null ? series : open(period, lane, read), slot, placed);
                 players.noteDuration(one, slot);
+                if (read.part().dating() != null) {
+                    clockedUntilMs = Math.max(clockedUntilMs, timeline.edge().ownStartMs() + one.endMs(slot));
+                }
             }
             Grade grade = one.grade();
             if (grade != null) {

@@ -25,9 +25,9 @@ interface LiveManifest {
     /** When a segment was last seen to appear, or {@link #NEVER}. Those of the first listing may be of any age. */
     long sightedMs();
 
-    /** Otherwise all that it lists may be left over from an encoder that has died. */
-    default boolean isSeenToRun() {
-        return sightedMs() != NEVER;
+    /** Whether only the clock lists its segments, so that one is seen to appear only as it is taken. */
+    default boolean isClocked() {
+        return false;
     }
 
     /** Whether all that it would take is known to follow what players have had from another publisher. */

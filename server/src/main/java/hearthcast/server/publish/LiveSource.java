@@ -100,8 +100,15 @@ final class LiveSource {
                 .orElse(LiveManifest.NEVER);
     }
 
+    /** Otherwise all that it lists may be left over from an encoder that has died. */
     boolean isSeenToRun() {
-        return manifests.values().stream().anyMatch(LiveManifest::isSeenToRun);
+        return sightedMs() != LiveManifest.NEVER;
+    }
+
+    /** Reads and drops the segments that only the clock lists, since no manifest says whether they are still made. */
+    void sample(long nowMs) {
+        manifests.values().stream().filter(LiveManifest::isClocked).forEach(one -> one.refresh(true, nowMs));
+        title.files.takeUnsent();
     }
 
     /** Why some of it cannot be read, if so. */

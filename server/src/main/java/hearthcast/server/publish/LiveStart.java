@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The start of a publisher that does not stand by. Its edition is always a new one, which ends any other publisher. If the
  * channel is running, that edition carries its programme on from the last index, so players need not reload. A finished
- * encoder that only repeats the channel's recording gets no edition, since it may list just a part of that.
+ * encoder that only repeats the channel's recording gets no edition, since it may list just a part of that. Nor does an
+ * unfinished one, until it has made a segment.
  */
 final class LiveStart {
     /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
@@ -68,15 +69,14 @@ final class LiveStart {
     /** Call when {@link #stream} is ready. Whether it has only repeated the recording so far. If not, it may now be another stream. */
     boolean repeatsRecording(long nowMs) throws IOException {
         if (!hasSoughtRecording) {
-            Recording found = findRecording();
-            recording = found != null && (stream.source().hasEnded() || mayBeLeftOver(found)) ? found : null;
+            recording = isEncoderRunning() ? null : findRecording();
             hasSoughtRecording = true;
         }
         Recording last = recording;
         if (last == null) {
             return false;
         }
-        boolean repeats = stream.source().hasEnded() || mayBeLeftOver(last);
+        boolean repeats = !isEncoderRunning();
         last.meet(stream.dropTaken());
         if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
             finishesEvent = last.isOfSameEvent();
@@ -96,9 +96,8 @@ final class LiveStart {
     }
 
     /** An encoder, or one of its streams, may have died without an end. */
-    private boolean mayBeLeftOver(Recording last) {
-        return !stream.source().isSeenToRun()
-                && stream.source().tracks().stream().anyMatch(last::hasSomeOf);
+    private boolean isEncoderRunning() {
+        return !stream.source().hasEnded() && stream.source().isSeenToRun();
     }
 
     private @Nullable Recording findRecording() throws IOException {

@@ -79,11 +79,6 @@ final class Recording {
                 .forEach(this::meet);
     }
 
-    boolean hasSomeOf(LiveTrack track) {
-        return track.run().values().stream()
-                .anyMatch(one -> one.placed != null && marks.contains(Mark.of(one.placed.first())));
-    }
-
     /** Whether the encoder lists nothing else, or has its last picture. It may have what was a gap, or came too late. */
     boolean isOfSameEvent() {
         return marks.containsAll(met) || met.contains(last);
