@@ -196,7 +196,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K132 | fixed | `apply` refuses; see K2 |
 | K134 | impossible | One of one or two origins must serve alone, so only the operator can say that it is off. No lease binds a program that takes none, or a host whose clocks all stand still. With three or more, a lease's end replaces `--stopped` for a new host under the same name: `SeatTest`. |
 | K135 | Impossible | A process that is not run cannot answer, and for any margin it can be stopped for longer. |
-| K140, three minutes | Open, by reading; no fix was tried | Two minutes stands, and a grant that is used to its end takes up to 150 s. [Entry](bugs/credit_takes_over_two_minutes.md) |
+| K140, three minutes | Open, with an expected failure; no fix was tried | Two minutes stands, and a grant that is used to its end takes up to 150 s. [Entry](bugs/credit_takes_over_two_minutes.md) |
 | K141 | impossible | As K6 and K66. |
 | K142, a cut-off standby | impossible | It would be a second writer. |
 | K142, `inbound_mbps`; a dead scheduler's boxes | not reached | |

@@ -17,6 +17,7 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One receipt for all of a grant's leases. */
 class TotalsTest {
@@ -152,6 +153,22 @@ class TotalsTest {
 
         assertThat(world.accounts.bytes()).isEqualTo(5_000);
         assertThat(box.verdicts.values()).filteredOn(Verdict.REJECTED::equals).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a total leaves only once it has stopped growing, and a grant lives for 100 s",
+            withExceptions = AssertionError.class)
+    void theFirstUploadOfAGrantThatIsUsedToItsEndIsCreditedWithinTwoMinutes() {
+        box.outbox.mayLease(1, 0, 100 * SECOND);
+        for (int lease = 0; lease < 25; lease++) {
+            int index = lease;
+            world.after((2 + 4L * lease) * SECOND, () -> prove(box.outbox, 1, 0, index));
+        }
+
+        world.run(122 * SECOND);
+
+        assertThat(world.accounts.bytes()).isPositive();
     }
 
     /** Uses a grant with pauses, some of which outlast the hold, and returns its bytes. */
