@@ -147,17 +147,7 @@ public final class Child {
     }
 
     private boolean signal(String signal) {
-        try {
-            return process.isAlive()
-                    && new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
-                                    .start()
-                                    .onExit()
-                                    .join()
-                                    .exitValue()
-                            == 0;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return process.isAlive() && Exits.succeeds("sh", "-c", "kill -" + signal + " " + process.pid());
     }
 
     private static Process launch(ProcessBuilder builder, Path log) {

@@ -1,8 +1,5 @@
 package hearthcast.common.process;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,18 +46,7 @@ final class JvmFlags {
 
     /** A JVM knows the flags of collectors that it was built without, so only starting it tells. */
     private boolean startsWith(String collector) {
-        try {
-            return new ProcessBuilder(java.toString(), collector, "-Xmx32m", "-version")
-                            .redirectErrorStream(true)
-                            .redirectOutput(Redirect.DISCARD)
-                            .start()
-                            .onExit()
-                            .join()
-                            .exitValue()
-                    == 0;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Exits.succeeds(java.toString(), collector, "-Xmx32m", "-version");
     }
 
     private static List<String> lines(String file) {
