@@ -21,4 +21,7 @@ That tester showed the age lost where a delta led to the whole index; `IndexNews
 
 **Cost.** One more hop to the network thread for each index.
 
-**Test.** `tools/known-issues/cases/dashjs_tuning_in_during_outage_freezes.py`, now restarts the publisher, and is expected to fail; it has not been run in that form. The fix has `ChannelPlayerTest.aHomesFirstPlayerGetsTheDeepWindow...` and `OpenTitleTest`.
+**Test.** `tools/known-issues/cases/dashjs_tuning_in_during_outage_freezes.py` restarts the publisher, and is expected to fail. At first it held: it gave the publisher 3 s to start and only then started a browser, and so could miss the half window on a busy machine.
+Now the page is loaded beforehand, and tunes in once the publisher is on air. It played 0 s of 15, and its control held, in one run each.
+
+The fix has `ChannelPlayerTest.aHomesFirstPlayerGetsTheDeepWindow...` and `OpenTitleTest`.

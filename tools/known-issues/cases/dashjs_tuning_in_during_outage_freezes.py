@@ -12,13 +12,14 @@ const video = document.querySelector("video"), player = dashjs.MediaPlayer().cre
 player.updateSettings({ streaming: { utcSynchronization: { enabled: false } } });
 player.initialize(video, null, true);
 player.clearDefaultUTCTimingSources();
-player.attachSource(location.hash.slice(1));
+fetch("/go").then(() => player.attachSource(location.hash.slice(1)));
 setInterval(() => fetch("/frames/" + video.getVideoPlaybackQuality().totalVideoFrames), 500);
 </script>"""
 FPS = 10
 FILES = {"/": PAGE, "/dash.js": (NPM / "dashjs/dist/modern/umd/dash.all.min.js").read_bytes()}
 ports = itertools.count(9400)
-frames = 0
+frames = None
+go = threading.Event()
 
 
 class Site(http.server.BaseHTTPRequestHandler):
@@ -26,6 +27,8 @@ class Site(http.server.BaseHTTPRequestHandler):
         global frames
         if self.path.startswith("/frames/"):
             frames = int(self.path.removeprefix("/frames/"))
+        elif self.path == "/go":
+            go.wait()
         self.send_response(200)
         self.send_header("Content-Type", "text/html" if self.path == "/" else "text/javascript")
         self.end_headers()
@@ -69,16 +72,18 @@ browser = (
     "chromium --headless --no-sandbox --disable-gpu --no-first-run --disable-background-networking --disable-component-update"
     f" --mute-audio --autoplay-policy=no-user-gesture-required --user-data-dir={W / 'profile'}"
 )
-watch = [*browser.split(), f"http://127.0.0.1:9300/#http://127.0.0.1:{home.port + 4}/tv/i.mpd"]
+spawn([*browser.split(), f"http://127.0.0.1:9300/#http://127.0.0.1:{home.port + 4}/tv/i.mpd"], "chromium")
+wait("the browser", lambda: frames is not None)
 
 for process in encoder:
     process.kill()
 time.sleep(30)
 if "control" not in sys.argv:
     publisher.kill()
-    spawn(publish, "publisher")
-time.sleep(3)
-spawn(watch, "chromium")
+    spawn(publish, "restarted")
+    wait("the restarted publisher", lambda: "/tv/i.mpd" in (W / "logs/restarted.log").read_text())
+time.sleep(1)
+go.set()
 time.sleep(10)
 encode()
 wait("a second period", lambda: periods() > 1, 60)

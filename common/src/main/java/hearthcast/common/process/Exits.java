@@ -10,7 +10,8 @@ public final class Exits {
 
     /** Runs it to its end, through any interrupt, and drops what it prints. */
     public static boolean succeeds(String... command) {
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
         try {
             return builder.start().onExit().join().exitValue() == 0;
         } catch (IOException e) {
