@@ -17,4 +17,6 @@ whose time came after the MPD was first read. A waiting standby reads and drops 
 **Tests.** `RerunTest.norIsAnotherEncoderThatDiedWithoutAnEnd` and `norIsOneWhoseSegmentsTheClockGoesOnListing`. Four of their six cases failed first; the other two are the first fix's.
 Four older tests, in `RerunTest`, `HandoverTest` and `ChannelPlayerTest`, began the next event on an encoder that stood still, which is the bug's own input. Their encoders now make a segment, and their assertions are unchanged.
 
-**Cost.** The next event under a name goes on air up to one segment later. A dead encoder whose manifest has another name than the recording's still replaces it, as does a package on demand: only an operator gives that command.
+**Cost.** The next event under a name goes on air up to one segment later, and later by its lag too if the clock lists its segments. A sliding window that was already full has lost its oldest segment by then.
+
+**Left.** A manifest of another name than the recording's replaces it at once, as does a package on demand or another event that has finished. An MPD counts as finished once an end that it states has passed.

@@ -46,6 +46,7 @@ final class IndexNews {
 
     private boolean areRelaysBehind;
     private volatile boolean isHidden;
+    private volatile long edgeNs;
 
     IndexNews(int id, long segmentNs, SegmentFetcher fetcher, Indexes indexes, LongSupplier clockNs) {
         this.id = id;
@@ -53,6 +54,7 @@ final class IndexNews {
         this.fetcher = fetcher;
         this.indexes = indexes;
         this.clockNs = clockNs;
+        edgeNs = clockNs.getAsLong();
     }
 
     /** That of the last one read, or -1. */
@@ -89,9 +91,14 @@ final class IndexNews {
         return wholeFailure != null || newest() > before ? wholeFailure : failure;
     }
 
-    /** Whether the latest look knew of nothing newer, but could not reach the origins that would. For any thread. */
+    /** Whether the latest look could not reach the origins that have the newest. For any thread. */
     boolean isHidden() {
         return isHidden;
+    }
+
+    /** Whether it is hidden, and is not known to have gone on since that time. For any thread. */
+    boolean hasStoppedBy(long timeNs) {
+        return isHidden && edgeNs - timeNs <= 0;
     }
 
     boolean hasUnread(int upTo) {
@@ -136,12 +143,16 @@ final class IndexNews {
 
     /** A delta and its whole index are published together, and the home may know the age of only one. */
     private void date(long segment) throws InterruptedException {
-        Duration age = Segments.await(fetcher.newestFor(segment));
-        long atNs = clockNs.getAsLong() - age.toNanos();
+        long atNs = newestSinceNs(segment);
         if (SegmentKey.sequence(segment) != dated || atNs - publishedNs < 0) {
             dated = SegmentKey.sequence(segment);
             publishedNs = atNs;
         }
+    }
+
+    private long newestSinceNs(long segment) throws InterruptedException {
+        Duration age = Segments.await(fetcher.newestFor(segment));
+        return clockNs.getAsLong() - age.toNanos();
     }
 
     private Contents readWhole(int least, Patience patience) throws Unavailable, InterruptedException {
@@ -168,8 +179,14 @@ final class IndexNews {
             if (refused.reason() == Refusal.NO_SCHEDULER || (edge(track) < 0 && track == TrackLayout.INDEX_TRACK)) {
                 throw Unavailable.of(refused);
             }
-            isHidden = refused.reason() == Refusal.UNAVAILABLE && edge(track) <= newest();
-            return isHidden || refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
+            int edge = edge(track);
+            isHidden = refused.reason() == Refusal.UNAVAILABLE;
+            if (edge > newest()) {
+                edgeNs = newestSinceNs(SegmentKey.of(id, track, edge));
+            }
+            return (isHidden && edge <= newest()) || refused.reason() == Refusal.NOT_PUBLISHED
+                    ? null
+                    : Unavailable.of(refused);
         }
     }
 

@@ -163,9 +163,12 @@ final class OpenTitle {
         }
     }
 
-    /** Fails once a newer index has long been missing, unless this player is rewound, or one in its home is playing so. */
+    /**
+     * Fails once a newer index has long been missing, unless this player is rewound, or one in its home is playing so. Nor
+     * does it if the origins went soon after this one, since players wait out an outage on it.
+     */
     void requireUsefulPlaylists(Caller caller) throws Unavailable {
-        if (hasLongAwaitedNews(caller, confirmedNs)) {
+        if (hasLongAwaitedNews(caller, confirmedNs) && !news.hasStoppedBy(confirmedNs + STALE_NS)) {
             throw Objects.requireNonNullElseGet(isStale() ? failure : newerIsMissing, Patience::exhausted);
         }
     }

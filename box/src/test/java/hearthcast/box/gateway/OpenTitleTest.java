@@ -11,6 +11,7 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.viewer.Refusal;
 import hearthcast.server.publish.LiveStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenTitleTest {
@@ -178,6 +181,29 @@ class OpenTitleTest {
         cluster.refuses = _ -> false;
         nowNs += Duration.ofSeconds(1).toNanos();
         assertThat(reload(open)).isNotSameAs(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIndexIsServedThroughAnOutageThatCameJustAfterTheNextButNotWhileTheChannelGoesOn(boolean hasStopped)
+            throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        Contents first = reload(open);
+        cluster.refusal = Refusal.UNAVAILABLE;
+        cluster.stillFor = _ -> hasStopped ? Duration.ofNanos(nowNs).minusSeconds(4) : Duration.ZERO;
+
+        for (int number = 1; number < 10; number++) {
+            nowNs += Duration.ofSeconds(4).toNanos();
+            cluster.stored.put(SegmentKey.of(0, 0, hasStopped ? 1 : number), INDEX);
+            if (hasStopped || number < 4) {
+                assertThat(reload(open)).isSameAs(first);
+            } else {
+                assertThatThrownBy(() -> reload(open)).isInstanceOf(Unavailable.class);
+            }
+        }
+        assertThat(open.isHiddenFrom(new Caller("", 0))).isTrue();
+        assertThatThrownBy(open::requireNewest).isInstanceOf(Unavailable.class);
     }
 
     @Test

@@ -14,6 +14,7 @@ import hearthcast.client.hls.Browser;
 import hearthcast.client.hls.FallbackUrl;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
@@ -108,6 +109,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public volatile int crashedUnder = -1;
 
     public volatile boolean isRestarting;
+    public volatile boolean drawsNonces;
     public volatile LongFunction<Duration> stillFor = _ -> Duration.ZERO;
     public volatile boolean isLeftOut;
     public volatile boolean isCutOff;
@@ -322,9 +324,15 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     }
 
     @Override
+    public Nonce nonce(int title) {
+        return drawsNonces ? new Nonce(1, title) : Nonce.NONE;
+    }
+
+    @Override
     public void list(Title title) {
-        titles.put(title.name(), title);
-        editions.put(title.id(), title);
+        Title listed = drawsNonces ? title.withNonce(nonce(title.id())) : title;
+        titles.put(title.name(), listed);
+        editions.put(title.id(), listed);
     }
 
     @Override

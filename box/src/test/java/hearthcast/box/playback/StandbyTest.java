@@ -11,6 +11,7 @@ import hearthcast.server.origin.TermUnknown;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveChannel;
 import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -184,6 +185,22 @@ class StandbyTest extends ChannelStage {
         encodeFrom(2, 4);
 
         assertThat(states).containsEntry(loser, State.STANDING_BY).containsValue(State.PUBLISHING);
+    }
+
+    @Test
+    void soDoesOneWhoseEditionIsReplacedBeforeItHasSeenThatListed() throws Exception {
+        cluster.drawsNonces = true;
+        encoder.segment(0, HIGH, LOW);
+        LiveChannel first = start(encoder, "top.m3u8", true);
+        for (int step = 0; step < 100 && states.get(first) != State.PUBLISHING; step++) {
+            pass(STEP_MS);
+        }
+        assertThat(states).containsEntry(first, State.PUBLISHING);
+
+        new LiveStream(encoder.folder.resolve("top.m3u8"), 0, notices::add).start(cluster, "tv", nowMs);
+        pass(STEP_MS);
+
+        assertThat(states).containsEntry(first, State.STANDING_BY);
     }
 
     @Test

@@ -341,10 +341,10 @@ public final class LiveChannel {
     /** Sends the window of the edition that the stream has moved to, and lists that in place of the present one. */
     private void list(Title next, Predecessor after, long nowMs) throws IOException {
         stream.poll(destination, nowMs);
-        rivals.onWriting(next.id());
+        Title own = written(next);
         destination.list(next, after);
         stream.writeInTerm(0);
-        title = next;
+        title = own;
         successor = null;
         doubtedMs = Long.MAX_VALUE;
         state = State.PUBLISHING;
@@ -430,11 +430,13 @@ public final class LiveChannel {
         }
     }
 
+    /** Gives it as the catalogue has it, since another may replace it before this publisher has seen it there. */
     private @Nullable Title written(@Nullable Title edition) {
-        if (edition != null) {
-            rivals.onWriting(edition.id());
+        if (edition == null) {
+            return null;
         }
-        return edition;
+        rivals.onWriting(edition.id());
+        return edition.withNonce(destination.nonce(edition.id()));
     }
 
     /** Whether it outwaits an encoder that is not running, and a cluster that fails it at the start. */
