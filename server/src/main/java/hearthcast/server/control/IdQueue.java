@@ -92,6 +92,7 @@ final class IdQueue implements AutoCloseable {
                 settings.keys().enrolmentTokenHash());
         try {
             long serial = commit(command, settings.spec().controls()).value();
+            Thread.sleep(Skips.holdBack(serial, batch.size(), System.currentTimeMillis()));
             for (Applicant applicant : batch) {
                 applicant.id.complete(Enrolled.id(command.ledgerGroups(), applicant.region, serial++));
             }

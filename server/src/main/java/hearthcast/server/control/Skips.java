@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import java.time.Duration;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.SegmentKey;
@@ -67,12 +69,21 @@ final class Skips {
                 past(image.nextTitle(), SegmentKey.MAX_TITLES, TITLES));
     }
 
-    /** Above those of any earlier restore, unless homes have since enrolled faster than {@link #SERIALS_PER_S} on average. */
+    /**
+     * How long a replica keeps so many new ids to itself, lest they outrun the calendar, from which the next restore goes on. A
+     * wrong calendar only holds it to its part of that rate.
+     */
+    static Duration holdBack(long firstSerial, int count, long nowMs) {
+        long ahead = Math.clamp(firstSerial + count - byCalendar(nowMs), 0, ClusterSpec.REPLICAS * count);
+        return Duration.ofSeconds(ahead).dividedBy(SERIALS_PER_S);
+    }
+
+    /** Above those of any earlier restore, which were {@linkplain #holdBack held} to the calendar. */
     long nextSerial(ServerSettings heard) {
         long known = Math.max(
                 image.nextSerial(),
                 heard.gaps().stream().mapToLong(Gap::firstSerial).max().orElse(0));
-        long byCalendar = Enrolled.FIRST_SERIAL + serialsIn(nowMs - SERIALS_FROM_MS);
+        long byCalendar = byCalendar(nowMs);
         boolean isCredible =
                 ageMs > 0 && byCalendar > known && byCalendar < MOST_SERIALS - MOST_SERIALS / MOST_IS_ONE_IN;
         return isCredible
@@ -83,6 +94,10 @@ final class Skips {
     long version(long heard) {
         return Math.max(Math.max(image.view().version() + ageMs, heard), nowMs)
                 + (long) (VERSIONS * (hasAge ? 1 : 1 + chance));
+    }
+
+    private static long byCalendar(long nowMs) {
+        return Enrolled.FIRST_SERIAL + serialsIn(nowMs - SERIALS_FROM_MS);
     }
 
     private static long serialsIn(long ms) {

@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import java.util.Collections;
+import java.util.PriorityQueue;
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -409,14 +411,31 @@ class ControlStateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nothing holds enrolment to the calendar's rate of ids",
-            withExceptions = AssertionError.class)
-    void soItDoesThoughAMillionHomesEnrolledInTheMinuteBetween() {
+    void soItDoesThoughAMillionHomesAppliedInTheMinuteBetween() {
         long backedUpMs = 1_800_000_000_000L;
+        long first = serialAfterRestore(backedUpMs, backedUpMs + 600_000);
+        long next = first;
+        long highestGiven = 0;
+        PriorityQueue<Long> replicasFreeAtMs = new PriorityQueue<>(Collections.nCopies(3, backedUpMs + 600_000));
+        while (next < first + 1_000_000 && replicasFreeAtMs.element() < backedUpMs + 660_000) {
+            long nowMs = replicasFreeAtMs.remove();
+            long givenAtMs = nowMs + 1 + Skips.holdBack(next, 2_048, nowMs).toMillis();
+            next += 2_048;
+            highestGiven = givenAtMs < backedUpMs + 660_000 ? next - 1 : highestGiven;
+            replicasFreeAtMs.add(givenAtMs);
+        }
 
-        assertThat(serialAfterRestore(backedUpMs, backedUpMs + 660_000))
-                .isGreaterThan(serialAfterRestore(backedUpMs, backedUpMs + 600_000) + 1_000_000);
+        assertThat(highestGiven).isBetween(first + 50_000, serialAfterRestore(backedUpMs, backedUpMs + 660_000) - 1);
+    }
+
+    @Test
+    void idsAreHeldBackOnlyAheadOfTheCalendarAndBrieflyIfThatIsWrong() {
+        long nowMs = 1_800_000_000_000L;
+        long serial = serialAfterRestore(nowMs - 1, nowMs);
+
+        assertThat(Skips.holdBack(Enrolled.FIRST_SERIAL, 2_048, nowMs)).isZero();
+        assertThat(Skips.holdBack(serial, 2_048, nowMs + 2_000)).isZero();
+        assertThat(Skips.holdBack(serial, 1, 0)).isPositive().isLessThan(Duration.ofMillis(3));
     }
 
     @Test
