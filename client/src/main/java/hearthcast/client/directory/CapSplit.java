@@ -307,6 +307,23 @@ public record CapSplit(
         return with(next, directory);
     }
 
+    /** Holds even shares, or else all, for origins that may have been added in versions that control has lost, as if they were retired. */
+    public CapSplit alsoHeldBy(List<Server> added, boolean mayHaveAll, ClusterSpec spec, long version) {
+        List<Integer> unlisted = added.stream().map(Server::index).toList();
+        CapSplit among = change(
+                bytesPerS,
+                Stream.concat(origins(spec).stream(), unlisted.stream()).toList(),
+                version);
+        List<Share> even = new ArrayList<>(among.shares);
+        unlisted.forEach(origin -> even.set(origin, new Share(0, among.originTarget(), version)));
+        CapSplit next = (mayHaveAll ? among.allHeldBy(unlisted, version) : among.with(even, among.directory))
+                .change(bytesPerS, origins(spec), version);
+        for (Server origin : added) {
+            next = next.retiredAt(origin.index(), origin.hostAndPort());
+        }
+        return next;
+    }
+
     /** This split, given that servers may still be keeping to another. */
     public CapSplit alsoHeld(CapSplit other, long version) {
         List<Share> origins = new ArrayList<>(shares);

@@ -1,5 +1,6 @@
 package hearthcast.client.directory;
 
+import hearthcast.client.cluster.Role;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -112,8 +113,7 @@ public record ServerSettings(
         Predicate<Server> isUnheard = server -> unheard.stream().anyMatch(server::isSameAs);
         List<Integer> origins =
                 spec.origins().stream().filter(isUnheard).map(Server::index).toList();
-        boolean mostWitnesses = 2 * table.witnesses().stream().filter(isUnheard).count()
-                > table.witnesses().size();
+        boolean mostWitnesses = areMostWitnessesAmong(unheard);
         // A move takes most witnesses and two origins at least, so otherwise a server that was heard knows that it
         // began.
         boolean mayHaveGained =
@@ -121,6 +121,25 @@ public record ServerSettings(
                         || cap.shares().stream().anyMatch(CapSplit.Share::awaitsConfirmation);
         boolean canRenew = origins.size() >= (mostWitnesses ? 1 : table.terms().quorum());
         return mayHaveGained && canRenew && !cap.tenures().isEmpty() ? with(cap.allHeldBy(origins, version)) : this;
+    }
+
+    /** For the same control: any of these origins that it has no share for may have been given one in what was lost. */
+    public ServerSettings leavingRoomFor(List<Server> unheard, long version) {
+        List<Server> added = unheard.stream()
+                .filter(server -> server.role() == Role.ORIGIN
+                        && server.index() >= cap.shares().size())
+                .distinct()
+                .toList();
+        return added.isEmpty()
+                ? this
+                : with(cap.alsoHeldBy(added, added.size() > 1 && areMostWitnessesAmong(unheard), spec, version));
+    }
+
+    private boolean areMostWitnessesAmong(List<Server> servers) {
+        long among = spec.witnesses().stream()
+                .filter(witness -> servers.stream().anyMatch(witness::isSameAs))
+                .count();
+        return 2 * among > spec.witnesses().size();
     }
 
     private Stream<String> unconfirmed(Predicate<CapSplit.Share> counts) {

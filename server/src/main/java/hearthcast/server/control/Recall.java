@@ -132,11 +132,17 @@ final class Recall implements AutoCloseable {
                     settings, heard, ours, !isBlind || log.state().losses().keptLog());
             Skips skips = new Skips(now, log.state().losses(), System.currentTimeMillis(), isBlind, new SecureRandom());
             long version = skips.version(heard);
+            List<Server> silent = servers(settings).stream()
+                    .filter(server -> !survey.answers().containsKey(server))
+                    .toList();
             log.commit(
                     ControlEntry.REPEATABLE,
                     new Command.Resume(
                             heard,
-                            cap == null ? settings : SettingsRules.apply(settings, new Command.SetCap(cap), version),
+                            cap == null
+                                    ? settings
+                                    : SettingsRules.apply(settings, new Command.SetCap(cap), version)
+                                            .leavingRoomFor(silent, version),
                             version,
                             skips.nextTitle(),
                             skips.nextSerial(settings),

@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import hearthcast.client.directory.CapSplit;
+import static org.assertj.core.api.Assertions.within;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.originShareOf;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -581,6 +583,55 @@ class RecallTest {
         cluster.restoreControl(backup);
 
         assertThat(control.listing().settings().spec()).isEqualTo(moved);
+    }
+
+    @Test
+    void roomIsLeftForASilentOriginThatWasAddedAfterTheBackupUntilItIsHeard() throws Exception {
+        ClusterSpec added = resumeWithoutAddedOrigin();
+        ClusterDir dir = ClusterDir.open(cluster.dir().path());
+        Server origin = added.origins().getLast();
+
+        control.apply(added);
+        running.add(DirectorySync.start(dir, origin, dir.dataDir(origin), running.add(AdminServer.start(dir, origin))));
+
+        eventually("both have their shares", () -> {
+            CapSplit cap = control.listing().settings().cap();
+            return cap.shares().stream().allMatch(share -> share.granted() == cap.ofOrigins() / 2);
+        });
+    }
+
+    @Test
+    void orUntilTheOperatorSaysThatItHasStopped() throws Exception {
+        resumeWithoutAddedOrigin();
+
+        control.apply(control.listing().settings().spec(), true);
+
+        eventually("the first has all", () -> {
+            CapSplit cap = control.listing().settings().cap();
+            return cap.shares().getFirst().granted() == cap.ofOrigins();
+        });
+    }
+
+    private ClusterSpec resumeWithoutAddedOrigin() throws Exception {
+        ClusterSpec was = cluster.dir().spec();
+        ClusterSpec added = new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                List.of(
+                        was.origins().getFirst(),
+                        TestCluster.builder().origins(2).build().origins().getLast()),
+                was.ledgers(),
+                was.controls());
+        ControlBackup.save(control, backup);
+        Files.writeString(cluster.dir().specFile(), ClusterFile.write(added));
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        cluster.followAll(running);
+        eventually("the others confirm", () -> List.of("the retired origin-1").containsAll(control.listing().settings().unconfirmed()));
+
+        CapSplit cap = control.listing().settings().cap();
+        assertThat(cap.shares().getFirst().granted()).isCloseTo(cap.ofOrigins() / 2, within(1L));
+        return added;
     }
 
     @Test

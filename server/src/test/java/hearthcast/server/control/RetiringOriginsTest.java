@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,23 +52,21 @@ class RetiringOriginsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a share is held only for an origin that the backup lists",
-            withExceptions = AssertionError.class)
-    void aRestoredControlLeavesRoomForASilentOriginThatWasAddedAfterItsBackup() {
-        ClusterSpec one = new ClusterSpec(
-                three.capBytesPerS(),
-                three.regions(),
-                three.origins().subList(0, 1),
-                three.ledgers(),
-                three.controls());
-        ServerSettings backup = SettingsRules.found(new Command.Found(one, new Key(1, 2), ""), version);
-        List<Server> unheard = Stream.concat(Stream.of(three.origins().get(1)), three.ledgers().stream())
-                .toList();
+    void aRestoredControlLeavesRoomForSilentOriginsThatWereAddedAfterItsBackup() {
+        List<Server> added = three.origins().subList(1, 3);
+        long all = backupOfOne().cap().ofOrigins();
 
-        CapSplit resumed = backup.resumedWithout(unheard, 100).cap().confirm(0, 100);
+        assertThat(grantedToFirst(added.subList(0, 1), three.ledgers())).isCloseTo(all / 2, within(1L));
+        assertThat(grantedToFirst(added, List.of())).isCloseTo(all / 3, within(2L));
+        assertThat(grantedToFirst(added, three.ledgers())).isZero();
+        assertThat(grantedToFirst(List.of(), three.ledgers())).isEqualTo(all);
+    }
 
-        assertThat(resumed.shares().getFirst().granted()).isLessThanOrEqualTo(resumed.ofOrigins() / 2);
+    @Test
+    @ExpectedToFail(value = "nothing that control can read names that origin", withExceptions = AssertionError.class)
+    void andForOneThatItsOwnFileLacksToo() {
+        assertThat(grantedToFirst(List.of(), three.ledgers()))
+                .isLessThanOrEqualTo(backupOfOne().cap().ofOrigins() / 2);
     }
 
     @Test
@@ -84,6 +83,29 @@ class RetiringOriginsTest {
                         .shares())
                 .map(CapSplit.Share::granted)
                 .containsOnly(0L);
+    }
+
+    private ServerSettings backupOfOne() {
+        ClusterSpec one = new ClusterSpec(
+                three.capBytesPerS(),
+                three.regions(),
+                three.origins().subList(0, 1),
+                three.ledgers(),
+                three.controls());
+        return SettingsRules.found(new Command.Found(one, new Key(1, 2), ""), version);
+    }
+
+    private long grantedToFirst(List<Server> silentOrigins, List<Server> silentWitnesses) {
+        List<Server> unheard =
+                Stream.concat(silentOrigins.stream(), silentWitnesses.stream()).toList();
+        return backupOfOne()
+                .leavingRoomFor(unheard, 100)
+                .resumedWithout(unheard, 100)
+                .cap()
+                .confirm(0, 100)
+                .shares()
+                .getFirst()
+                .granted();
     }
 
     private ClusterSpec edited(String text, String replacement) {
