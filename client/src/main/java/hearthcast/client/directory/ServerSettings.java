@@ -1,11 +1,11 @@
 package hearthcast.client.directory;
 
-import hearthcast.client.cluster.Role;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Mbps;
@@ -192,7 +192,11 @@ public record ServerSettings(
 
     /** Whether a restore has left out changes that this other directory has. */
     public boolean hasNotHeard(Listing other) {
-        return gapsSince(other.settings()).stream().anyMatch(gap -> gap.heard() < other.version());
+        return hasNotHeard(other.settings(), other.version());
+    }
+
+    public boolean hasNotHeard(ServerSettings other, long itsVersion) {
+        return gapsSince(other).stream().anyMatch(gap -> gap.heard() < itsVersion);
     }
 
     public ServerSettings withGaps(List<Gap> all) {

@@ -95,6 +95,13 @@ sealed interface Command {
     /** After {@code recover}, makes the state as doubtful as a restored one. */
     record SetBack(long recoveries) implements OfRecall {}
 
+    /** Stands for the {@link Losses#changedIn notes} of commands that were lost, whose effects this version has. */
+    record Note(long version, List<String> changed) implements OfRecall {
+        public Note {
+            changed = List.copyOf(changed);
+        }
+    }
+
     /** Ends the doubt, with the settings of version {@code heard}. The leader has worked out the {@link Skips}, and says which settings the operator has {@code changed}. */
     record Resume(
             long heard,

@@ -218,7 +218,12 @@ final class ControlState implements StateMachine {
             AdmissionKeys keysBefore = settings.keys();
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _, Command.Gone _, Command.SetBack _, Command.Resume _ -> {}
+                case Command.Found _,
+                        Command.Barrier _,
+                        Command.Gone _,
+                        Command.SetBack _,
+                        Command.Resume _,
+                        Command.Note _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))
@@ -300,6 +305,7 @@ final class ControlState implements StateMachine {
                 onChange.run();
                 return new Outcome(entry.request(), at.version(), 0, "");
             }
+            case Command.Note(long version, List<String> changed) -> losses = losses.noting(changed, version);
             case Command.OfCatalog command
             when command instanceof Command.OfRecall -> {
                 CatalogRules known = new CatalogRules(was.pages, image.nextTitle);

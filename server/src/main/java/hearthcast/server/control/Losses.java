@@ -46,9 +46,9 @@ record Losses(
         boolean keptLog) {
     static final Losses NONE = new Losses(0, 0, List.of(), Map.of(), List.of(), false);
 
-    private static final String SERVERS = "servers";
-    private static final String THEFT = "theft";
-    private static final String POPULARITY = "popularity";
+    static final String SERVERS = "servers";
+    static final String THEFT = "theft";
+    static final String POPULARITY = "popularity";
 
     Losses {
         unheard = List.copyOf(unheard);
@@ -103,6 +103,10 @@ record Losses(
             case Command.RetireEpochs() -> List.of(THEFT);
             default -> List.of();
         };
+        return noting(changed, version);
+    }
+
+    Losses noting(List<String> changed, long version) {
         if (unheard.isEmpty() || changed.isEmpty()) {
             return this;
         }
@@ -247,23 +251,23 @@ record Losses(
         return "drain " + scheduler.hostAndPort();
     }
 
-    private static String fallback(String name) {
+    static String fallback(String name) {
         return "fallback " + name;
     }
 
-    private static String revocation(long home) {
+    static String revocation(long home) {
         return "revocation " + home;
     }
 
-    private static String edition(int title) {
+    static String edition(int title) {
         return "edition " + title;
     }
 
-    private static String listing(String name) {
+    static String listing(String name) {
         return "listing " + name;
     }
 
-    private static String removal(String name) {
+    static String removal(String name) {
         return "removal " + name;
     }
 
@@ -271,11 +275,11 @@ record Losses(
         return "end " + title;
     }
 
-    private static String purge(String name) {
+    static String purge(String name) {
         return "purge " + name;
     }
 
-    private static String ladder(String name) {
+    static String ladder(String name) {
         return "ladder " + name;
     }
 }

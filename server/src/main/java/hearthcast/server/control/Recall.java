@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class Recall implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration ASK_UNHEARD_EVERY = Duration.ofSeconds(5);
+    private static final int NOTES_PER_COMMAND = 1_000;
 
     private final ClusterDir cluster;
     private final ControlLog log;
@@ -99,9 +101,13 @@ final class Recall implements AutoCloseable {
         long heard = ours.version();
         ServerSettings settings = ours.settings();
         if (newest != null && newest.version() > heard) {
+            recallNotes(ours, newest);
             new CatalogRecall(log, newest, ours, Gaps.NEVER).takeIn();
             heard = newest.version();
-            settings = newest.settings();
+            // The servers may follow the restore of an older backup. This one then counts as a late server would.
+            settings = newest.settings().hasNotHeard(ours.settings(), ours.version())
+                    ? Gaps.merged(newest.settings(), ours.settings(), ours.version(), heard + 1)
+                    : newest.settings();
         }
         for (Map.Entry<Server, ServerStatus> answer : survey.answers().entrySet()) {
             long theirs = (long) answer.getValue().sum(Rollout.VERSION);
@@ -153,6 +159,17 @@ final class Recall implements AutoCloseable {
         }
         silence = null;
         fetched = null;
+    }
+
+    /** Before the catalogue is taken in, which leaves nothing to compare. */
+    private void recallNotes(ControlState.View ours, Listing newest) throws IOException, InterruptedException {
+        if (!log.state().losses().unheard().isEmpty()) {
+            for (List<String> some : LostNotes.between(ours, newest).stream()
+                    .gather(Gatherers.windowFixed(NOTES_PER_COMMAND))
+                    .toList()) {
+                log.commit(ControlEntry.REPEATABLE, new Command.Note(newest.version(), some));
+            }
+        }
     }
 
     /** Fetches each version once, however long a silent server is waited for. */

@@ -1,11 +1,11 @@
 package hearthcast.server.control;
 
-import java.time.Duration;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.auth.HomeId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.random.RandomGenerator;
 

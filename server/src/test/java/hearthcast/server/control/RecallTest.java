@@ -1,11 +1,10 @@
 package hearthcast.server.control;
 
-import hearthcast.client.directory.CapSplit;
-import static org.assertj.core.api.Assertions.within;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.originShareOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
@@ -18,6 +17,7 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
+import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
@@ -64,6 +64,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A control that has been set back, among servers that have not. */
@@ -627,7 +628,10 @@ class RecallTest {
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
         cluster.followAll(running);
-        eventually("the others confirm", () -> List.of("the retired origin-1").containsAll(control.listing().settings().unconfirmed()));
+        eventually(
+                "the others confirm",
+                () -> List.of("the retired origin-1")
+                        .containsAll(control.listing().settings().unconfirmed()));
 
         CapSplit cap = control.listing().settings().cap();
         assertThat(cap.shares().getFirst().granted()).isCloseTo(cap.ofOrigins() / 2, within(1L));
@@ -808,6 +812,81 @@ class RecallTest {
         long version = control.listing().version();
         eventually("it follows control", () -> back.listing().version() >= version);
         assertThat(back.listing().titles()).extracting(Title::name).contains("film");
+    }
+
+    @Test
+    void aNewerBackupIsInForceAfterTheRestoreOfAnOlderBesideWhatWasSetMeanwhile() throws Exception {
+        long banned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("banned"))
+                .id();
+        ControlBackup.save(control, backup);
+        control.revoke(banned);
+        control.setCap(1_000_000);
+        control.prepareEpoch();
+        control.useEpoch(1, 0);
+        Path newer = temp.resolve("newer");
+        ControlBackup.save(control, newer);
+        AdmissionKeys keys = control.listing().settings().keys();
+        restoreAmongEmptyServersBut(List.of());
+        inForce(control.setPeerUpload(false));
+
+        cluster.restoreControl(newer);
+
+        ServerSettings settings = control.listing().settings();
+        assertThat(settings.keys()).isEqualTo(keys);
+        assertThat(settings.cap().bytesPerS()).isEqualTo(1_000_000);
+        assertThat(settings.peerUpload()).isFalse();
+        inForce(control.listing().version());
+    }
+
+    @Test
+    void aServerThatMissedTwoRestoresUndoesNothingThatWasDoneAfterTheSecondBackup() throws Exception {
+        assertLateServerUndoesNothingAfterRestoring(temp.resolve("second"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "that backup does not tell later commands from what the servers knew before",
+            withExceptions = AssertionError.class)
+    void norIfTheFirstBackupIsRestoredAgain() throws Exception {
+        assertLateServerUndoesNothingAfterRestoring(backup);
+    }
+
+    private void assertLateServerUndoesNothingAfterRestoring(Path restored) throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        long home = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("home"))
+                .id();
+        control.revoke(home);
+        control.load(
+                List.of(TestCluster.title(0, "pilot"), TestCluster.title(1, "purged"), TestCluster.title(2, "gone")));
+        control.fallbacks(Map.of("pilot", OLD_CDN));
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.load(List.of(
+                    TestCluster.title(3, "purged"), TestCluster.title(4, "gone"), TestCluster.title(5, "late")));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+        ControlBackup.save(control, temp.resolve("second"));
+        DirectorySync other = running.add(
+                        cluster.follow(cluster.dir().spec().ledgers().getFirst()))
+                .sync();
+        control.purge("purged");
+        control.unpublish("gone");
+        control.fallbacks(Map.of("pilot", ""));
+        long last = control.reinstate(home);
+        eventually("another has all", () -> other.settledVersion() >= last);
+        cluster.restoreControl(restored);
+        long resumed = control.resume(STATED_CAP);
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+
+        eventually("it follows control", () -> back.listing().version() >= resumed);
+        Listing listing = control.listing();
+        assertThat(listing.titles()).extracting(Title::name).containsExactlyInAnyOrder("pilot", "late");
+        assertThat(listing.isPurged(3)).isTrue();
+        assertThat(listing.pageOf(0).fallbacks()).isEmpty();
+        assertThat(listing.settings().keys().revoked()).isEmpty();
     }
 
     @Test
