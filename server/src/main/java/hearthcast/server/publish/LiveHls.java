@@ -129,9 +129,10 @@ final class LiveHls implements LiveManifest {
         return listed.stream().anyMatch(one -> one.standing().isRunning() && isVariant(one));
     }
 
+    /** A playlist that is still being refreshed may be reading a backlog that its standing does not show yet. */
     @Override
     public boolean hasUntaken() {
-        return standings().anyMatch(Standing::hasUntaken);
+        return standings().anyMatch(Standing::hasUntaken) || listed.stream().anyMatch(rounds::isRunning);
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class LiveStream {
     private @Nullable Long playableSinceMs;
     private long changedAtMs;
 
-    /** Since when a listed segment has been left untaken, with nothing else happening. */
+    /** Since when a listed segment has been left untaken, with no other read or taken. */
     private long stuckSinceMs = Long.MAX_VALUE;
 
     private long sentAtMs;
@@ -141,7 +141,8 @@ public final class LiveStream {
         boolean changed = source.take(nowMs);
         dirty |= changed;
         changedAtMs = changed ? nowMs : changedAtMs;
-        stuckSinceMs = changed || !source.hasUntaken() ? Long.MAX_VALUE : Math.min(stuckSinceMs, nowMs);
+        boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
+        stuckSinceMs = hasMoved || !source.hasUntaken() ? Long.MAX_VALUE : Math.min(stuckSinceMs, nowMs);
         if (!source.isReady(true)) {
             return false;
         }

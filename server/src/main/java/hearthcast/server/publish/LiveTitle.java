@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class LiveTitle {
 
     /** The paths of the playlists that players get fewer segments of than the encoder has listed. */
     final Set<String> shortened = ConcurrentHashMap.newKeySet();
+
+    /** Set as each further segment is read, which may be long before the rest of its batch is, and it is taken. */
+    final AtomicBoolean hasReadOn = new AtomicBoolean();
 
     /** Whether its source has given an older playlist between two newer ones. */
     volatile boolean hasMirrors;

@@ -130,6 +130,11 @@ final class LiveTrack {
     private long newestListed = -1;
     private long newestListedMs;
 
+    /** The number of the first segment of the last look, and how many from there on have ever been read. */
+    private long lookedFrom = -1;
+
+    private int mostRead;
+
     /** Since when no segment could be read. */
     private long failingMs = Long.MAX_VALUE;
 
@@ -237,6 +242,8 @@ final class LiveTrack {
             return List.of();
         }
         gate.onListed(first, listed);
+        mostRead = first == lookedFrom ? mostRead : 0;
+        lookedFrom = first;
         List<Ready> ready = new ArrayList<>();
         long bytes = title.files.unsentBytes(track);
         int there = -1;
@@ -279,6 +286,10 @@ final class LiveTrack {
             }
             ready.add(new Ready(first + i, segment, content));
             bytes += content == null ? 0 : content.bytes().length;
+            if (ready.size() > mostRead) {
+                mostRead = ready.size();
+                title.hasReadOn.set(true);
+            }
         }
         if (!ready.isEmpty()) {
             retryMs = nowMs + RETRY_MS;
