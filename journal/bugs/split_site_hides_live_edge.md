@@ -15,7 +15,7 @@ A gateway whose channel has stood still for 15 s in that state redirects reloads
 **Not `NO_SCHEDULER`,** as the tester suggested. A scheduler has answered, and a gateway would then refuse to tune in to a stalled channel while one of two origins is down.
 
 **Left as it was.** Without a fallback a gateway still serves the old playlist, and 404 for what that does not list, as in any outage of all origins. Players wait on that, and give up on errors.
-A shard that has just restarted still dates an old edge from when it first hears it, and is believed for a segment and a quarter.
+A shard that had just restarted was believed for a segment and a quarter, until [a later fix](restarted_shard_believes_old_edge.md).
 
 **Cost.** While the only origin or one of two is down, a channel that stands still or has not begun is `UNAVAILABLE`, not `NOT_PUBLISHED`, and its viewers go to the fallback after 15 s.
 A paused player then cannot get a playlist that it missed. With many origins and a keeper down, a probe may ask all of them.

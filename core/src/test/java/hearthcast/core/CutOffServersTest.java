@@ -224,6 +224,38 @@ class CutOffServersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void norDoesItOnceItsSchedulersHaveRestarted(int count) {
+        Origin beyond = keepersAfterASplit(count, count - 1).getLast();
+        beyond.onPublished(LIVE + 5);
+        stage.runMs(20_000);
+
+        restartShards();
+
+        assertThat(askAboutTheEdge(LIVE)).containsOnly("UNAVAILABLE");
+    }
+
+    @Test
+    void anOriginTellsThatTheEdgeOfSchedulersThatHaveRestartedIsCurrent() {
+        Origin near = keepersAfterASplit(2, 1).getFirst();
+        stage.runMs(20_000);
+        near.onPublished(LIVE + 1);
+
+        restartShards();
+
+        assertThat(probe()).allMatch(ending -> ending.ends.equals(List.of("NOT_PUBLISHED")));
+        assertThat(homes).allMatch(home -> home.liveEdge(SegmentKey.rendition(LIVE)) == 1);
+    }
+
+    private void restartShards() {
+        for (long shard : List.of(SHARD_A, SHARD_B)) {
+            stage.stop(shard);
+            stage.shard(shard);
+        }
+        stage.runMs(1_000);
+    }
+
     @Test
     void nobodyCanTellTheEdgeWhileNoOriginIsHeard() {
         keepersAfterASplit(1, 1).getLast().onPublished(LIVE + 1);

@@ -45,6 +45,9 @@ final class LiveEdges {
         long publishedUs;
         long heardUs;
 
+        /** Until then, it may have been published long before this shard heard of it. */
+        boolean hasMoved;
+
         boolean isFresh(long nowUs) {
             return nowUs - heardUs < VALID_US;
         }
@@ -137,6 +140,7 @@ final class LiveEdges {
         }
         edge.namedUs = SegmentKey.sequence(segment) >= edge.sequence ? nowUs : edge.namedUs;
         if (SegmentKey.sequence(segment) > edge.sequence) {
+            edge.hasMoved = edge.sequence >= 0;
             edge.sequence = SegmentKey.sequence(segment);
             edge.publishedUs = nowUs;
             news.accept(segment);

@@ -3,6 +3,7 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.WideLine;
 import hearthcast.core.guard.RateCounter;
+import hearthcast.core.pool.Edge;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.Scatter;
 import hearthcast.protocol.auth.Pass;
@@ -121,6 +122,10 @@ final class Placer {
         list.begin(ask);
         ask.room = granted < FULL_GRANTS ? ask.room : Math.min(1, ask.room);
         LiveEdges.Edge edge = reel != null && reel.title().live() ? edges.of(ask.segment) : null;
+        // What it found at its start may be an old edge, at an origin that is cut off with it. An overdue one is not final.
+        long leastAgeUs = young && reel != null && edge != null && !edge.hasMoved && !central.hearsAll(ask.nowUs)
+                ? Edge.overdueAfterUs(reel.periodUs())
+                : 0;
         boolean names = reel != null
                 && reel.spans(ask.sequence())
                 && !reel.isOfKeys()
@@ -137,7 +142,7 @@ final class Placer {
         counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
         answers.begin(ask)
                 .liveEdge(edge != null && edge.isFresh(ask.nowUs) ? edge.sequence : -1)
-                .edgeAgeUs(edge == null ? 0 : Math.clamp(ask.nowUs - edge.publishedUs, 0, Integer.MAX_VALUE))
+                .edgeAgeUs(edge == null ? 0 : Math.clamp(Math.max(leastAgeUs, ask.nowUs - edge.publishedUs), 0, Integer.MAX_VALUE))
                 .flags()
                 .more(more)
                 .crowd(crowded)
