@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An index in memory, with those of its playlists that have been made ready to send. Thread-safe. */
@@ -22,7 +23,10 @@ final class Contents {
     private static final Pattern TIMED =
             Pattern.compile("(" + TrackLayout.LIVE_MPD_FOLDER + ".*/)([0-9]{1,18})\\.\\w+");
 
-    private record Listed(String file, boolean isGap, boolean isRange) {}
+    private static final Pattern RANGE = Pattern.compile("([0-9]{1,18})(?:@([0-9]{1,18}))?");
+
+    /** @param end of its range, or 0 if it is a whole file */
+    private record Listed(String file, boolean isGap, long end) {}
 
     private final TitleIndex index;
     private final long heapBytes;
@@ -30,7 +34,7 @@ final class Contents {
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
     private final Map<Integer, long[]> byTrack = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
-    private final Map<String, Set<String>> unread = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, Long>> unread = new ConcurrentHashMap<>();
 
     /** From {@link TitleIndex#toFields}. */
     Contents(byte[] fields) throws IOException {
@@ -64,19 +68,20 @@ final class Contents {
                         .orElse(segment));
     }
 
-    /** Whether a playlist lists this file, or a range of it, which its publisher may have yet to read. */
-    boolean promises(String file) {
-        return !index.hasEnded()
-                && index.promising().stream()
-                        .anyMatch(path ->
-                                unread.computeIfAbsent(path, this::unreadIn).contains(file));
+    /** If a playlist lists this file, or ranges of it, which its publisher may have yet to read: how long it is at least. */
+    OptionalLong promisedSize(String file) {
+        return index.hasEnded()
+                ? OptionalLong.empty()
+                : index.promising().stream()
+                        .flatMap(path -> Stream.ofNullable(unread.computeIfAbsent(path, this::unreadIn).get(file)))
+                        .mapToLong(Long::longValue)
+                        .max();
     }
 
-    private Set<String> unreadIn(String path) {
+    private Map<String, Long> unreadIn(String path) {
         return listedIn(path).stream()
-                .filter(one -> !one.isGap && (one.isRange || !index.files().containsKey(one.file)))
-                .map(Listed::file)
-                .collect(Collectors.toSet());
+                .filter(one -> !one.isGap && (one.end > 0 || !index.files().containsKey(one.file)))
+                .collect(Collectors.toMap(Listed::file, Listed::end, Math::max));
     }
 
     boolean isGap(String file) {
@@ -89,16 +94,27 @@ final class Contents {
     private List<Listed> listedIn(String path) {
         List<Listed> files = new ArrayList<>();
         boolean isGap = false;
-        boolean isRange = false;
+        long end = 0;
         for (PlaylistLine line : PlaylistLine.split(index.playlists().getOrDefault(path, ""))) {
             String file = line.isUri() ? Rungs.resolve(path, line.text()) : "";
             if (!file.isEmpty()) {
-                files.add(new Listed(file, isGap, isRange));
+                files.add(new Listed(file, isGap, end));
             }
             isGap = !line.isUri() && (isGap || line.tag().equals("EXT-X-GAP"));
-            isRange = !line.isUri() && (isRange || line.tag().equals("EXT-X-BYTERANGE"));
+            if (line.tag().equals("EXT-X-BYTERANGE")) {
+                end = endOf(line, files.isEmpty() ? 0 : files.getLast().end);
+            }
+            end = line.isUri() ? 0 : end;
         }
         return files;
+    }
+
+    /** A range without an offset follows the one before. */
+    private static long endOf(PlaylistLine line, long lastEnd) {
+        Matcher range = RANGE.matcher(line.value());
+        return range.find()
+                ? Long.parseLong(range.group(1)) + (range.group(2) == null ? lastEnd : Long.parseLong(range.group(2)))
+                : 0;
     }
 
     /** How many later segments it lists on this one's track, in its edition and the next ones. */

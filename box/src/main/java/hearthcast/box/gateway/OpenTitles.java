@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -384,14 +385,15 @@ final class OpenTitles {
 
     /** Whether it is part of a long window that the publisher has yet to read. */
     private static boolean isPromised(Contents contents, Request request) {
-        if (!contents.promises(request.target().file())) {
+        OptionalLong promised = contents.promisedSize(request.target().file());
+        if (promised.isEmpty()) {
             return false;
         }
         List<Piece> pieces = contents.index().files().get(request.target().file());
         if (pieces == null) {
             return true;
         }
-        long size = FileSender.size(pieces);
+        long size = Math.max(promised.getAsLong(), FileSender.size(pieces));
         return !FileSender.hasAll(
                 pieces,
                 Objects.requireNonNullElse(ByteRange.parse(request.header("Range"), size), new ByteRange(0, size)));
