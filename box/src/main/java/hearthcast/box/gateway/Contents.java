@@ -73,7 +73,8 @@ final class Contents {
         return index.hasEnded()
                 ? OptionalLong.empty()
                 : index.promising().stream()
-                        .flatMap(path -> Stream.ofNullable(unread.computeIfAbsent(path, this::unreadIn).get(file)))
+                        .flatMap(path -> Stream.ofNullable(
+                                unread.computeIfAbsent(path, this::unreadIn).get(file)))
                         .mapToLong(Long::longValue)
                         .max();
     }

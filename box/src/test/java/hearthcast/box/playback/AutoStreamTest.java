@@ -11,6 +11,7 @@ import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.format.Framing;
 import hearthcast.server.publish.Input;
+import hearthcast.server.publish.LiveChannel;
 import hearthcast.server.publish.LiveEnv;
 import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.SourceAccess;
@@ -379,6 +380,26 @@ class AutoStreamTest {
         cluster.isLate = segment -> SegmentKey.track(segment) == TrackLayout.FIRST_MEDIA_TRACK;
 
         assertThat(cluster.get("tv/v0/hearthcast-auto-1.seg").body()).isEqualTo(files(played));
+    }
+
+    @Test
+    void aStandbyMixesOnlyWhatItHasComparedItself() throws Exception {
+        encode("-ar:a:0 48000 -ar:a:1 44100 -hls_flags omit_endlist");
+        Input input = Input.of(folder.resolve("master.m3u8"));
+        LiveChannel standby = new LiveChannel(cluster, "tv", input, 60_000, true, _ -> {});
+        new LiveStream(input, 60_000, _ -> {}).start(cluster, "tv", 1_000_000);
+        standby.check(() -> cluster.current("tv"));
+        standby.poll(1_000_000);
+
+        encode("-hls_flags omit_endlist+append_list");
+        for (int turn = 0; turn < 50; turn++) {
+            standby.poll(1_000_000 + 100 * turn);
+        }
+        cluster.isLate = segment -> SegmentKey.track(segment) == TrackLayout.FIRST_MEDIA_TRACK;
+        cluster.restartGateway();
+
+        assertThat(cluster.get("tv/v0/hearthcast-auto-1.seg").body()).isEqualTo(files("v0/1.seg"));
+        assertThat(cluster.get("tv/v0/hearthcast-auto-5.seg").body()).isEqualTo(files("v1/5.seg"));
     }
 
     @ParameterizedTest

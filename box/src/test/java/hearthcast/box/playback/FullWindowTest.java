@@ -72,7 +72,7 @@ class FullWindowTest extends ChannelStage {
     void theRecordingStaysIfSmallBoxesCouldNotPlayAllOfIt() throws Exception {
         overfillWithLongTags();
 
-        assertThat(notices.getLast()).contains("stays without its start", "1 GB");
+        assertThat(notices.getLast()).contains("stays as it is", "1 GB");
         assertThat(text("v.m3u8").lines()).contains("100.ts", "#EXT-X-ENDLIST");
         assertThat(cluster.current("tv").id()).isZero();
         assertThat(SegmentKey.title(cluster.stored.lastKey())).isZero();

@@ -575,6 +575,37 @@ class HandoverTest extends ChannelStage {
         assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
     }
 
+    @ParameterizedTest
+    @CsvSource({"900-init.mp4, false", "900-init.mp4, true", "k.key, false", "k.key, true"})
+    void aRecordingStaysIfTheEncoderHasWrittenOverOneOfItsKeysOrMaps(String file, boolean isRerun) throws Exception {
+        leapInAnEvent("top.m3u8");
+        Path rung = encoder.folder.resolve("900.m3u8");
+        String listed = Files.readString(rung) + "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n";
+        encoder.write("k.key", "the first key...");
+        for (int n = 41; n < 43; n++) {
+            encoder.write("900-" + n + ".m4s", "b 900 " + n);
+            listed += "#EXT-X-DISCONTINUITY\n#EXTINF:2,\n900-" + n + ".m4s\n";
+            encoder.write("900.m3u8", listed);
+            pass(SEGMENT_MS);
+            encoder.write(file, "the second one..");
+        }
+        Title leapt = current();
+        encoder.end(HIGH, LOW);
+        while (!index(leapt).hasEnded()) {
+            pass(STEP_MS);
+        }
+        if (isRerun) {
+            running.clear();
+            publisher(encoder, "top.m3u8", false);
+        }
+
+        pass(20_000);
+
+        assertThat(states).containsEntry(running.getLast(), State.ENDED);
+        assertThat(current().id()).isEqualTo(leapt.id());
+        assertThat(notices.getLast()).contains("stays as it is");
+    }
+
     @Test
     void aRemakeOutwaitsADeadRungOfLongSegments() throws Exception {
         leapInAnEvent("top.m3u8");

@@ -11,11 +11,13 @@ import hearthcast.server.publish.LiveChannel.State;
 import hearthcast.server.publish.LiveEnv;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +31,7 @@ class LongPastTest extends ChannelStage {
     private final Cdn cdn = new Cdn();
 
     private final LiveEnv env = new LiveEnv(() -> Instant.ofEpochMilli(1_000_000 + nowMs), Runnable::run);
+    private Input.Flag[] flags = {Input.Flag.PUBLIC_URLS};
     private volatile int made = 100;
     private volatile String run = "s";
     private volatile String end = "";
@@ -95,6 +98,39 @@ class LongPastTest extends ChannelStage {
         assertThat(cluster.text("tv/" + promised.getLast())).contains("40").endsWith("r=b");
     }
 
+    /** The source turns a request without the query away, which does not show that the query chooses the file. */
+    @ParameterizedTest
+    @CsvSource({"404, ?r=a, PUBLIC_URLS", "403, ?r=a, PUBLIC_URLS", "404, '',"})
+    void andThoseOfRungsWhoseQueriesAreNotSeenToChoose(int bare, String firstsQuery, Input.Flag flag) throws Exception {
+        flags = Stream.ofNullable(flag).toArray(Input.Flag[]::new);
+        var named = cdn.script;
+        cdn.script = ask -> switch (ask.name()) {
+            case "v.m3u8" ->
+                Cdn.ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\na.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2000\nb.m3u8\n");
+            case "a.m3u8" -> Cdn.ok(named.apply(ask).body().replace(".ts", ".ts" + firstsQuery));
+            // Its edge has the names of the other's past.
+            case "b.m3u8" ->
+                Cdn.ok(named.apply(ask)
+                        .body()
+                        .replaceAll("(?s)#EXTINF:2,\ns50\\.ts.*", "")
+                        .replace(".ts", ".ts?r=b"));
+            default ->
+                ask.query().isEmpty() && !firstsQuery.isEmpty()
+                        ? Cdn.status(bare)
+                        : Cdn.ok(Cdn.media(ask.name() + (ask.query().equals("r=b") ? " of b" : " of a")));
+        };
+        replacePublisher(false);
+        pass(5 * STEP_MS);
+        String rung = uris().getFirst();
+        String promised = URI.create("tv/" + rung).resolve(uris(rung).get(40)).toString();
+        grow(10);
+
+        assertThat(cluster.text(promised)).endsWith("s40.ts of a");
+        assertThat(TrackLayout.hasOwnNames(promised))
+                .as("no fallback is asked for it")
+                .isTrue();
+    }
+
     @Test
     void soDoesAGapAmongThem() throws Exception {
         made = 5;
@@ -147,6 +183,29 @@ class LongPastTest extends ChannelStage {
         assertThat(cluster.get("tv/all.m4s", "Range", "bytes=1600-1607").body())
                 .asString()
                 .isEqualTo("pictures");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bytes=1600-1607, 8", "bytes=0-1607, 1608", "none, 2400"})
+    void norIsAFileOfWhichOnlyTheStartIsReadTakenForAllOfIt(String range, int length) throws Exception {
+        encoder.write("0.m4s", "pictures".repeat(300));
+        encoder.write("1.m4s", "pictures".repeat(300));
+        encoder.write(
+                "v.m3u8",
+                IntStream.range(0, 600)
+                        .mapToObj(n -> "#EXTINF:2,\n#EXT-X-BYTERANGE:8%s\n%d.m4s\n"
+                                .formatted(n % 300 == 0 ? "@0" : "", n / 300))
+                        .collect(Collectors.joining("", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n", "")));
+        start(encoder, "v.m3u8", false);
+        pass(2 * STEP_MS);
+        encoder.write("next.m4s", "pictures");
+        encoder.write("v.m3u8", Files.readString(encoder.folder.resolve("v.m3u8")) + "#EXTINF:2,\nnext.m4s\n");
+        pass(STEP_MS);
+
+        assertThat(cluster.get("tv/0.m4s", "Range", "bytes=0-7").statusCode()).isEqualTo(206);
+        assertThat(cluster.get("tv/0.m4s", "Range", range).statusCode()).isEqualTo(503);
+        pass(SEGMENT_MS);
+        assertThat(cluster.get("tv/0.m4s", "Range", range).body()).hasSize(length);
     }
 
     @ParameterizedTest
@@ -346,7 +405,7 @@ class LongPastTest extends ChannelStage {
     }
 
     private LiveChannel replacePublisher(boolean standby) {
-        Input input = new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS);
+        Input input = new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access(), flags);
         running.clear();
         running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
         return running.getFirst();

@@ -253,6 +253,41 @@ class RerunTest extends ChannelStage {
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRerunThatCouldFillAGapCostsNothingIfItFails(boolean isKilled) throws Exception {
+        encoder.window = 100;
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", false);
+        for (int segment = 1; segment < 8; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            Files.deleteIfExists(encoder.folder.resolve("900-2.m4s"));
+            pass(ScriptedEncoder.SEGMENT_MS);
+        }
+        encoder.end(HIGH, LOW);
+        pass(UNTIL_ENDED_MS);
+        // So much that it is sent before the rest is read.
+        encoder.write("900-2.m4s", "late".repeat(8 << 20));
+
+        LiveChannel again = start(encoder, "top.m3u8", false);
+        for (int step = 0; step < 200 && SegmentKey.title(cluster.stored.lastKey()) == 0; step++) {
+            pass(STEP_MS);
+        }
+        assertThat(SegmentKey.title(cluster.stored.lastKey())).isOne();
+        if (isKilled) {
+            running.clear();
+        } else {
+            for (int segment = 3; segment < 8; segment++) {
+                Files.delete(encoder.folder.resolve("900-" + segment + ".m4s"));
+            }
+        }
+        pass(2 * UNTIL_ENDED_MS);
+
+        assertThat(states.get(again) == State.ENDED).isEqualTo(!isKilled);
+        assertThat(cluster.text("tv/900.m3u8")).contains("900-7.m4s", "ENDLIST");
+        assertThat(cluster.text("tv/900-7.m4s")).isEqualTo("a 900 7");
+    }
+
     /** The origins in reach have only so many of its first indexes. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})

@@ -386,6 +386,7 @@ class SourceSecretsTest extends PackageStage {
             ab12             | ?token=TOKEN         | Accept: */*             | ''
             sesame           | ?lang=french&t=TOKEN | Accept: */*             | ''
             opensesame       | ?TOKEN               | Accept: */*             | ''
+            opensesame       | ?auth_mode=TOKEN     | Accept: */*             | ''
             471108           | ''                   | X-Pin: TOKEN            | ''
             sesame           | ''                   | Cookie: l=french; s=TOKEN | ''
             """)
@@ -430,6 +431,20 @@ class SourceSecretsTest extends PackageStage {
         publish(new Edition(input("/top.m3u8?" + query, Keys.OPEN_FILES, flag == null ? Set.of() : Set.of(flag))));
 
         assertThat(whatHomesGet()).contains("GROUP-ID=\"audio\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"auth_mode,", "auth_mode, PUBLIC_URLS", "tokenType, PUBLIC_URLS"})
+    void norIsOneThatOnlyNamesAKindOfCredential(String name, Flag flag) throws Exception {
+        serve(playlist("", "a.ts"));
+        var files = cdn.script;
+        cdn.script = ask -> ask.name().equals("top.m3u8")
+                ? ok(master("v.m3u8") + "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"standard\"\n")
+                : files.apply(ask);
+        publish(new Edition(
+                input("/top.m3u8?" + name + "=standard", Keys.OPEN_FILES, flag == null ? Set.of() : Set.of(flag))));
+
+        assertThat(whatHomesGet()).contains("GROUP-ID=\"standard\"");
     }
 
     @Test

@@ -15,6 +15,7 @@ import hearthcast.server.source.Cdn;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -223,6 +224,63 @@ class SuccessionTest extends ChannelStage {
                     .containsExactlyElementsOf(
                             IntStream.range(0, 12).mapToObj(n -> "s" + n).toList());
         }
+    }
+
+    @Test
+    void anAdThatComesAgainDuringAnOutageIsNotTakenForThePlayersLastSegment() throws Exception {
+        IntFunction<String> made = n -> n == 3 || n == 22 ? "ad" : "s" + n;
+        for (int n = 0; n < 24; n++) {
+            encoder.write(made.apply(n) + ".ts", made.apply(n));
+        }
+        encoder.write("v.m3u8", playlist(0, 0, 3, made));
+        replacePublisher(local("v.m3u8"), false);
+        pass(STEP_MS);
+
+        nowMs += 20L * SEGMENT_MS;
+        encoder.write("v.m3u8", playlist(20, 20, 23, made));
+        replacePublisher(local("v.m3u8"), false);
+        pass(SEGMENT_MS);
+
+        assertThat(window("v.m3u8").values())
+                .extracting(one -> one.content + " after " + one.discontinuities)
+                .endsWith("s20 after 1", "s21 after 1", "ad after 1", "s23 after 1");
+    }
+
+    /** The rungs write their playlists in turn, and at any of those steps one publisher dies and the next starts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rungsCountAlikeThoughEncoderAndPublisherRestartTogether(boolean standby) throws Exception {
+        List<String> apart = new ArrayList<>();
+        for (int dies = 8; dies < 14; dies++) {
+            for (int starts = dies; starts < 17; starts++) {
+                encoder = new ScriptedEncoder(folder.resolve(dies + "-" + starts), "a");
+                encoder.ladder(HIGH, LOW);
+                cluster.titles.clear();
+                running.clear();
+                for (int step = 0; step < 28; step++) {
+                    if (step == 10) {
+                        encoder.restart("b", 10);
+                    }
+                    encoder.segment((step < 10 ? step : step - 10) / 2, step % 2 == 0 ? HIGH : LOW);
+                    if (step == dies) {
+                        running.clear();
+                    }
+                    if (step == 1 || step == starts) {
+                        replacePublisher(local("top.m3u8"), standby && step > 1);
+                    }
+                    pass(step % 2 == 0 ? 2 * STEP_MS : SEGMENT_MS - 2 * STEP_MS);
+                }
+                Seen high = window("900.m3u8").lastEntry().getValue();
+                Seen low = window("300.m3u8").lastEntry().getValue();
+                assertThat(List.of(high.content, low.content)).containsExactly("b 900 8", "b 300 8");
+                if (high.discontinuities != low.discontinuities) {
+                    apart.add("died at %d, started at %d: %d and %d"
+                            .formatted(dies, starts, high.discontinuities, low.discontinuities));
+                }
+            }
+        }
+
+        assertThat(apart).isEmpty();
     }
 
     /** One rung's playlist reaches further back than the other's. */

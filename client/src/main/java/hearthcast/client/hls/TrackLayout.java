@@ -32,13 +32,13 @@ public final class TrackLayout {
     /** The query parameter, a title's id, that keeps a player on the edition whose playlist it has. */
     public static final String EDITION_PARAMETER = "hearthcast-edition";
 
-    private static final Pattern OWN_FOLDER = Pattern.compile("hearthcast-(files|live|keys)/");
+    private static final Pattern OWN_NAME = Pattern.compile("hearthcast-((files|live|keys)/|[0-9]+-[0-9]+-)");
 
     private TrackLayout() {}
 
     /** Whether a path or manifest has names that the publisher made up, and that its source therefore lacks. */
     public static boolean hasOwnNames(String text) {
-        return OWN_FOLDER.matcher(text).find();
+        return OWN_NAME.matcher(text).find();
     }
 
     /** The index's name for a later content of {@code path}. No real path has an empty step. */

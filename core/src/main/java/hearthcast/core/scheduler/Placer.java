@@ -122,7 +122,8 @@ final class Placer {
         list.begin(ask);
         ask.room = granted < FULL_GRANTS ? ask.room : Math.min(1, ask.room);
         LiveEdges.Edge edge = reel != null && reel.title().live() ? edges.of(ask.segment) : null;
-        // What it found at its start may be an old edge, at an origin that is cut off with it. An overdue one is not final.
+        // What it found at its start may be an old edge, at an origin that is cut off with it. An overdue one is not
+        // final.
         long leastAgeUs = young && reel != null && edge != null && !edge.hasMoved && !central.hearsAll(ask.nowUs)
                 ? Edge.overdueAfterUs(reel.periodUs())
                 : 0;
@@ -142,7 +143,10 @@ final class Placer {
         counters.add(ShardCounter.ASKS_OVER_LIMIT, overLimit ? 1 : 0);
         answers.begin(ask)
                 .liveEdge(edge != null && edge.isFresh(ask.nowUs) ? edge.sequence : -1)
-                .edgeAgeUs(edge == null ? 0 : Math.clamp(Math.max(leastAgeUs, ask.nowUs - edge.publishedUs), 0, Integer.MAX_VALUE))
+                .edgeAgeUs(
+                        edge == null
+                                ? 0
+                                : Math.clamp(Math.max(leastAgeUs, ask.nowUs - edge.publishedUs), 0, Integer.MAX_VALUE))
                 .flags()
                 .more(more)
                 .crowd(crowded)

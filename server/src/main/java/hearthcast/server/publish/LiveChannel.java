@@ -277,9 +277,7 @@ public final class LiveChannel {
         }
         try {
             if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
-                remake = stream.hasDroppedPast()
-                        ? new Remake(destination, stream, LiveStream.ofAll(input, env, notices), notices, nowMs)
-                        : null;
+                remake = stream.hasDroppedPast() ? newRemake(stream.recording(), nowMs) : null;
                 state = remake == null ? State.ENDED : state;
             }
             endCheck = stream.isEnding(nowMs) ? endCheck : null;
@@ -398,7 +396,7 @@ public final class LiveChannel {
             while (state == State.STARTING && isReady(nowMs)) {
                 try {
                     if (start.repeatsRecording(nowMs)) {
-                        leaveRecording(nowMs);
+                        leaveRecording(start, nowMs);
                         return;
                     }
                     title = stream.equals(start.stream()) ? written(start.proceed(nowMs)) : null;
@@ -422,9 +420,13 @@ public final class LiveChannel {
     }
 
     /** The encoder first gets the usual time to return, as with the next event. */
-    private void leaveRecording(long nowMs) {
+    private void leaveRecording(LiveStart start, long nowMs) {
         tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
-        if (stream.isEnding(nowMs)) {
+        Recording lacking = start.lackingRecording();
+        if (lacking != null) {
+            remake = newRemake(lacking, nowMs);
+            state = State.PUBLISHING;
+        } else if (stream.isEnding(nowMs)) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
             state = State.ENDED;
         }
@@ -667,6 +669,10 @@ public final class LiveChannel {
         stream.adopt(destination, watched, new Adoption(index, 0, leap), newest, nowMs);
         adopted = true;
         return true;
+    }
+
+    private Remake newRemake(Recording recording, long nowMs) {
+        return new Remake(destination, name, recording, LiveStream.ofAll(input, env, notices), notices, nowMs);
     }
 
     private LiveStream newStream() {

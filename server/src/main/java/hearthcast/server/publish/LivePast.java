@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,10 +80,23 @@ final class LivePast {
             if (file != null
                     && (newest.isCalled(file) || i >= listed.size() - renamed)
                     && newest.is(reader.apply(file))) {
-                return first + i + 1 + Math.max(0, had.getLast().number - newest.number);
+                boolean recurs = newest.isAdopted && newest.number < first && !leadsUpTo(newest, listed.subList(0, i));
+                return recurs ? -1 : first + i + 1 + Math.max(0, had.getLast().number - newest.number);
             }
         }
         return -1;
+    }
+
+    /** Whether players had no others before it. A stored ad comes again under a later number, and after other pictures. */
+    private boolean leadsUpTo(Had end, List<Segment> listed) {
+        List<Had> earlier =
+                had.reversed().stream().filter(one -> one.number < end.number).toList();
+        return IntStream.range(0, Math.min(earlier.size(), listed.size())).allMatch(back -> {
+            Had one = earlier.get(back);
+            Reference file = listed.reversed().get(back).reference();
+            Content content = one.placed == null || file == null || one.isCalled(file) ? null : reader.apply(file);
+            return content == null || one.is(content);
+        });
     }
 
     private boolean keepsNumbers(long first, List<Segment> listed) {

@@ -72,6 +72,9 @@ final class LivePlaylist {
     /** Before a playlist's path, the note with its newest segment's track, sequence there, and number at the encoder. */
     private static final String EDGE_NOTE = "edge ";
 
+    /** Likewise, how many restarts it has counted. */
+    private static final String RESTARTS_NOTE = "restarts ";
+
     private final LiveTitle title;
     private final Watched file;
     private final LiveTrack track;
@@ -183,6 +186,8 @@ final class LivePlaylist {
     }
 
     String render(boolean over, int paceMs) {
+        int restarts = title.seams.restarts(path());
+        title.notes.compute(RESTARTS_NOTE + path(), (_, _) -> restarts == 0 ? null : Integer.toString(restarts));
         synchronized (window) {
             if (edgeNote != null) {
                 title.notes.put(EDGE_NOTE + path(), edgeNote);
@@ -197,6 +202,8 @@ final class LivePlaylist {
     /** Starts from the text that another publisher gave players. */
     void adopt(String published, Adoption from) {
         window.adopt(path(), published, from.leap()).forEach(past::add);
+        int restarts = Integer.parseInt(from.index().notes().getOrDefault(RESTARTS_NOTE + path(), "0"));
+        title.seams.adopt(path(), restarts, window.discontinuities());
         leaps = from.leap() != null;
         missedMs = from.missedMs();
         Placed newest = window.newest();

@@ -56,6 +56,17 @@ final class LiveSeams {
                 : Owed.NOTHING;
     }
 
+    /** Another publisher had counted so many restarts for it, and may have died before the other playlists had theirs. */
+    synchronized void adopt(String path, int restarts, long discontinuities) {
+        counted.put(path, restarts);
+        mostDiscontinuities = restarts > most ? discontinuities : mostDiscontinuities;
+        most = Math.max(most, restarts);
+    }
+
+    synchronized int restarts(String path) {
+        return counted.getOrDefault(path, 0);
+    }
+
     synchronized void onSeam(String path, LiveWindow.Seam seam, Skip skip, long discontinuities, long nowMs) {
         int count = seam == LiveWindow.Seam.JOINED
                 ? most

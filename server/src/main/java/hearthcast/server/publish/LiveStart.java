@@ -38,6 +38,7 @@ final class LiveStart {
     private boolean leaps;
     private boolean hasSoughtRecording;
     private @Nullable Recording recording;
+    private boolean isLacking;
     /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
     private boolean finishesEvent;
     /** Whether an origin that is out of reach may have the channel's end. */
@@ -80,10 +81,9 @@ final class LiveStart {
         last.meet(stream.dropTaken());
         if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
             finishesEvent = last.isOfSameEvent();
-            repeats = finishesEvent
-                    && last.hasEnded()
-                    && !(stream.isEnding(nowMs) && last.gainsByReplacement(destination));
-            if (repeats && stream.isEnding(nowMs) && last.differsEarlier()) {
+            repeats = finishesEvent && last.hasEnded();
+            isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination);
+            if (repeats && !isLacking && stream.isEnding(nowMs) && last.differsEarlier()) {
                 throw new BadInput("the encoder has the last segment of " + name
                         + "'s recording, but others before it. To replace the recording, unpublish it first.");
             }
@@ -93,6 +93,12 @@ final class LiveStart {
             stream = streams.get();
         }
         return repeats;
+    }
+
+    /** The recording that it has repeated, if the encoder turns out to have all of that and more. */
+    @Nullable
+    Recording lackingRecording() {
+        return isLacking ? recording : null;
     }
 
     /** An encoder, or one of its streams, may have died without an end. */

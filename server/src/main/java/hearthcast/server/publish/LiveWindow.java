@@ -395,7 +395,8 @@ final class LiveWindow {
 
     /** How many players have had, at the newest segment. */
     long discontinuities() {
-        return run.isEmpty() ? 0 : run.getLast().discontinuities;
+        List<Entry> newest = run.isEmpty() ? carried : run;
+        return newest.isEmpty() ? 0 : newest.getLast().discontinuities;
     }
 
     /** How many more discontinuities players have had than the encoder counts, at the newest segment. */

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The media of a channel that has ended or been abandoned, by which a later publisher tells whether its encoder has the same event. */
@@ -25,11 +24,17 @@ final class Recording {
         }
     }
 
+    private final int edition;
     private final Set<Long> keys = new HashSet<>();
     private final Set<Mark> marks = new HashSet<>();
 
     /** Without those that are only kept for players who are behind. */
     private final Set<Mark> listed = new HashSet<>();
+
+    /** By segment, its keys and map, and then an MPD's. An encoder that restarts may write others under the same names. */
+    private final Map<Mark, Set<Mark>> playedWith = new HashMap<>();
+
+    private final Set<Mark> initializations = new HashSet<>();
 
     private final Set<Mark> met = new HashSet<>();
     private final @Nullable Mark last;
@@ -43,9 +48,22 @@ final class Recording {
 
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
-        Set<String> named = namedBy(index);
+        this.edition = edition;
+        Set<String> named = new HashSet<>();
+        index.playlists().forEach((path, text) -> {
+            if (text.contains("#EXTINF")) {
+                Playlist playlist = PublishedNames.read(path, text);
+                playlist.references().map(Reference::path).forEach(named::add);
+                noteKeysAndMaps(playlist, index);
+            }
+        });
         for (var entry : index.files().entrySet()) {
             List<Piece> file = entry.getValue();
+            if (entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                file.stream()
+                        .filter(piece -> piece.inline() != null)
+                        .forEach(piece -> initializations.add(Mark.of(piece)));
+            }
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
             for (Piece piece : media) {
@@ -66,6 +84,10 @@ final class Recording {
         last = ofTop.isEmpty() ? null : ofTop.lastEntry().getValue();
         hasEnded = index.hasEnded();
         hasLeapt = index.notes().containsKey(Remake.LEAP_NOTE);
+    }
+
+    int edition() {
+        return edition;
     }
 
     boolean hasEnded() {
@@ -103,26 +125,41 @@ final class Recording {
             return hasLeapt && met.containsAll(listed) && met.size() > listed.size();
         }
         Set<Long> held = new HashSet<>();
-        for (int edition : keys.stream().map(SegmentKey::title).distinct().toList()) {
-            held.addAll(destination.stock(edition));
+        for (int id : keys.stream().map(SegmentKey::title).distinct().toList()) {
+            held.addAll(destination.stock(id));
         }
         return !held.containsAll(keys) || met.size() > listed.size();
     }
 
-    /** Whether the other has all that this one lists. */
+    /** Whether the other has all that this one lists, with the same keys and maps. */
     boolean isPartOf(Recording other) {
         Set<Mark> theirs = new HashSet<>(other.listed);
         other.listed.forEach(mark -> theirs.add(new Mark(mark.length, Piece.UNCHECKED)));
-        return theirs.containsAll(listed);
+        return theirs.containsAll(listed)
+                && other.initializations.containsAll(initializations)
+                && playedWith.entrySet().stream()
+                        .allMatch(one -> other.playedWith
+                                .getOrDefault(one.getKey(), one.getValue())
+                                .containsAll(one.getValue()));
     }
 
-    private static Set<String> namedBy(TitleIndex index) {
-        return index.playlists().entrySet().stream()
-                .filter(playlist -> playlist.getValue().contains("#EXTINF"))
-                .flatMap(playlist -> PublishedNames.read(playlist.getKey(), playlist.getValue())
-                        .references())
-                .map(Reference::path)
-                .collect(Collectors.toSet());
+    private void noteKeysAndMaps(Playlist playlist, TitleIndex index) {
+        Map<String, Mark> byRole = new HashMap<>();
+        for (Playlist.Item item : playlist.items()) {
+            Reference file = item.reference();
+            Mark mark = file == null
+                    ? null
+                    : index.files().getOrDefault(file.path(), List.of()).stream()
+                            .filter(piece -> piece.offset() == file.offset())
+                            .findFirst()
+                            .map(Mark::of)
+                            .orElse(null);
+            if (mark != null && item.line().isUri()) {
+                playedWith.computeIfAbsent(mark, _ -> new HashSet<>()).addAll(byRole.values());
+            } else if (mark != null) {
+                byRole.put(LiveTags.role(item.line()), mark);
+            }
+        }
     }
 
     private void meet(Part part) {

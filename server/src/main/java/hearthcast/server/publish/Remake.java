@@ -1,7 +1,6 @@
 package hearthcast.server.publish;
 
 import hearthcast.BadInput;
-import hearthcast.core.catalog.Title;
 import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.Superseded;
 import java.io.IOException;
@@ -9,8 +8,8 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /**
- * Gives an event that has ended the past that a {@link Leap}, a late start or a full window left out, as a new programme from all that its encoder lists. That
- * is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
+ * Gives an event that has ended what a {@link Leap}, a late start, a full window or a gap left out, as a new programme from all
+ * that its encoder lists. That is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
  */
 final class Remake {
     /** In the indexes of a programme that has leapt. */
@@ -29,17 +28,23 @@ final class Remake {
     private static final long PATIENCE_MS = 60_000;
 
     private final Destination destination;
-    private final Title ended;
+    private final String name;
     private final Recording recording;
     private final LiveStream whole;
     private final Consumer<String> notices;
     private int edition = -1;
     private long workedMs;
 
-    Remake(Destination destination, LiveStream ended, LiveStream fresh, Consumer<String> notices, long nowMs) {
+    Remake(
+            Destination destination,
+            String name,
+            Recording recording,
+            LiveStream fresh,
+            Consumer<String> notices,
+            long nowMs) {
         this.destination = destination;
-        this.ended = ended.described();
-        this.recording = ended.recording();
+        this.name = name;
+        this.recording = recording;
         this.whole = fresh;
         this.notices = notices;
         this.workedMs = nowMs;
@@ -65,7 +70,7 @@ final class Remake {
                 return nowMs - workedMs < PATIENCE_MS
                         || giveUp(new BadInput("the encoder has not finished, or cannot be read"));
             }
-            edition = whole.begin(destination, ended.name(), nowMs);
+            edition = whole.begin(destination, name, nowMs);
         }
         if (!whole.source().hasEnded()) {
             throw new BadInput("the encoder has not finished");
@@ -80,15 +85,15 @@ final class Remake {
             return true;
         }
         if (!recording.isPartOf(whole.recording())) {
-            throw new BadInput("the encoder does not have all of it");
+            throw new BadInput("the encoder does not have all of it, with the same keys and maps");
         }
-        destination.list(whole.described(), new Predecessor(ended.id()));
-        notices.accept(ended.name() + "'s recording has its start again, in a new edition");
+        destination.list(whole.described(), new Predecessor(recording.edition()));
+        notices.accept(name + "'s recording now has all that the encoder lists, in a new edition");
         return false;
     }
 
     private boolean giveUp(Exception cause) {
-        notices.accept(ended.name() + "'s recording stays without its start: " + cause.getMessage());
+        notices.accept(name + "'s recording stays as it is, without what it lacks: " + cause.getMessage());
         try {
             if (edition >= 0) {
                 destination.discard(edition);

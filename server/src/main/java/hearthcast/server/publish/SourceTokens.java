@@ -42,7 +42,7 @@ final class SourceTokens {
     static final String REFUSAL =
             "it repeats a credential that the package is fetched with, which every home would get;"
                     + " have the source leave it out, give --copy-keys or --leave-keys if it is in a key's URL, or --public-urls if it"
-                    + " is only a name";
+                    + " is only a name and is not called a credential";
 
     static final String LEFT_OUT =
             "A tag or event is left out, as it repeats a credential that the package is fetched with.";
@@ -55,6 +55,9 @@ final class SourceTokens {
 
     private static final Pattern CREDENTIAL = Pattern.compile(
             "(?i)auth(?!or$)|token|secret|pass|sig(?:nature)?$|hmac|hdn|credential|jwt|(?:^|api.?|access.?)key$");
+
+    /** As in {@code auth_mode} and {@code token_type}, whose values are words. */
+    private static final Pattern KIND = Pattern.compile("(?i)(?:mode|type|method|scheme)$");
 
     /** A short value is often an ordinary word, as in {@code passthrough=audio}, so under other names its source is asked. */
     private static final Pattern SURE_CREDENTIAL = Pattern.compile("(?i)(?:token|secret|password|authorization)$");
@@ -228,7 +231,7 @@ final class SourceTokens {
 
     private void addValue(String name, String written, boolean isGiven) {
         String value = Uris.decode(written);
-        if (isCredential(name)
+        if (isCredential(name) && !KIND.matcher(name).find()
                 ? value.length() >= LEAST_CHARS
                 : isGiven && isPrivate && value.length() >= LEAST_UNNAMED_CHARS && !isTime(value)) {
             spellings.addAll(spellingsOf(written));
