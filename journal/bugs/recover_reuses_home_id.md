@@ -27,3 +27,18 @@ the directory in memory, which interrupted the write, so the disk never knew the
 **Tests.** `RecallTest.afterRecoverControlWaitsForTheServersKeepsWhatTheyKnowAndReusesNoId` and
 `aLateServerOverrulesNothingThatWasSetSinceAndNoEpochBeginsWithoutIt`; `ControlStateTest.aSetBackOutlastsASnapshotAndTakesNoCommandUntilItResumes`;
 `RejoinTest.operatorsWordLeapsPastAnyTermThatOnlyALostDiskSaw`.
+
+## It came back, by another way
+
+**Found by** the first run of 0.4.0's cases on 0.6.0, on a busy machine. The survivor was slow to start, so the two empty replicas advised `recover` before they had heard it, and the case obeyed.
+
+**Cause.** There were two, and 0.5.0 has both by reading.
+1. The order let two empty replicas go on with each other. Once the survivor answered they copied its snapshot, elected one of themselves, and overwrote its log. A ledger would have lost all credit since its snapshot so.
+2. That left control with no entry at all. It had no state to set back, so it founded a new cluster, whose date outranked all that the servers knew.
+
+**Fix.** `recover` is refused, and not advised, unless one of the two replicas has data. A founding that follows a `recover` gets the lowest version, and is then set back like any other state.
+
+**Tests.** `RejoinTest.twoEmptyDisksCannotGoOnWithoutTheThird` and `RecallTest.aRecoverThatLeavesNoEntryAtAllFoundsNoNewCluster`, both seen to fail first.
+`LostDiskTest.threeEmptyDisksNeverFoundANewGroup` gave two orders that were taken and did nothing. It now expects the refusal, and still that all three wait.
+
+**Cost.** A new cluster whose very first start needs `recover` waits for its other servers, as a restored one does.

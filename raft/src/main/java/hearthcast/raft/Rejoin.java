@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -76,14 +77,20 @@ final class Rejoin {
         });
     }
 
-    /** Makes do with the latest answers, at the operator's word. Returns false if there are none to make do with. */
+    /** Makes do with the latest answers, at the operator's word. Returns false if they leave nothing to go on with. */
     boolean waive() {
-        if (latest.isEmpty()) {
+        if (latest.isEmpty() || !isAnyDataAtHand()) {
             return false;
         }
         makeDo((term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY);
         releasedWait = peersWait;
         return true;
+    }
+
+    /** Two empty replicas would otherwise outvote the one that has everything, once that answers. */
+    private boolean isAnyDataAtHand() {
+        return Stream.concat(Stream.of(own), latest.values().stream())
+                .anyMatch(standing -> standing.hasSnapshot() || standing.share() != 0);
     }
 
     Waiver waiver() {
@@ -152,7 +159,9 @@ final class Rejoin {
 
     /** Why the replica may be stuck, and what the operator can do; empty if it only needs time. */
     String obstacle(String recoverCommand) {
-        String risk = ", run `" + recoverCommand + "`, which gives up whatever only the lost disks held";
+        String risk = latest.isEmpty() || isAnyDataAtHand()
+                ? ", run `" + recoverCommand + "`, which gives up whatever only the lost disks held"
+                : ", restore a backup on all three, since no other has any data";
         if (lineages(Stream.concat(Stream.of(own), heard.values().stream())).size() > 1) {
             return "the replicas were founded from different data, as after a restore on only some of them, or with disks from before one;"
                     + " restore the rest, or empty the data directories that are out of date, which may be two";
@@ -163,10 +172,12 @@ final class Rejoin {
             return "no replica has any data; restore a backup on all three, or set up a new cluster with `hearthcast init`";
         }
         for (int peer : peers) {
-            Standing standing = latest.get(peer);
-            if (standing == null) {
+            if (!latest.containsKey(peer)) {
                 return "replica " + peer + " does not answer; start it, or if it is gone for good" + risk;
             }
+        }
+        for (int peer : peers) {
+            Standing standing = Objects.requireNonNull(latest.get(peer));
             if (standing.lost() && own.lost()) {
                 return "this replica and replica " + peer + " have both lost data; if neither catches up" + risk;
             }

@@ -1,6 +1,7 @@
 package hearthcast.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import hearthcast.common.process.Health.State;
@@ -285,8 +286,7 @@ class LostDiskTest {
         group.start(0, 1, 2);
         group.awaitDetail(0, "no replica has any data");
 
-        Replica.recover(group.dir(0));
-        Replica.recover(group.dir(1));
+        assertThatThrownBy(() -> Replica.recover(group.dir(0))).hasMessageContaining("must have data");
 
         for (int index = 0; index < 3; index++) {
             assertThat(group.replica(index).health().state()).isEqualTo(State.WAITING);

@@ -79,6 +79,18 @@ class RejoinTest {
     }
 
     @Test
+    void twoEmptyDisksCannotGoOnWithoutTheThird() {
+        wiped.onAnswers(Map.of(1, lost()));
+
+        assertThat(wiped.waive()).isFalse();
+        assertThat(wiped.obstacle("recover")).contains("replica 2", "restore").doesNotContain("`recover`");
+
+        wiped.onAnswers(Map.of(1, lost(), 2, sound(3, 3, 80)));
+        assertThat(wiped.waive()).isTrue();
+        assertThat(wiped.floor()).contains(TermIndex.valueOf(3, 80));
+    }
+
+    @Test
     void operatorsWordLeapsPastAnyTermThatOnlyALostDiskSaw() {
         wiped.onAnswers(Map.of(2, sound(Health.TERMS_PER_RECOVERY + 3, 3, 80)));
 

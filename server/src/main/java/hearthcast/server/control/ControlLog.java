@@ -17,11 +17,13 @@ record ControlLog(Replica replica, ControlState state) {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
     Outcome commit(long request, Command command) throws IOException, InterruptedException {
-        if (hasLostEntries() && !(command instanceof Command.SetBack)) {
+        boolean hasLost = hasLostEntries();
+        if (hasLost && !(command instanceof Command.SetBack || command instanceof Command.Found)) {
             throw new IOException("control has yet to take note of `recover`");
         }
-        byte[] entry = Json.MAPPER.writeValueAsBytes(
-                new ControlEntry(ControlEntry.FORMAT, request, System.currentTimeMillis(), command));
+        // A founding that stands for a lost one must be older than all that the servers know.
+        long atMs = hasLost && command instanceof Command.Found ? 0 : System.currentTimeMillis();
+        byte[] entry = Json.MAPPER.writeValueAsBytes(new ControlEntry(ControlEntry.FORMAT, request, atMs, command));
         if (entry.length > Replica.MAX_COMMAND_BYTES) {
             throw new BadInput("the command is over " + Replica.MAX_COMMAND_BYTES + " bytes");
         }

@@ -383,7 +383,7 @@ public final class ControlServer implements AutoCloseable {
         }
         List<Rotation> rotations = cluster.trust().now().rotations();
         long newestAtServers = supply.takeNewestAtCallers();
-        if (log.hasLostEntries()) {
+        if (log.hasLostEntries() && (view != null || restored != null)) {
             log.commit(
                     ControlEntry.REPEATABLE,
                     new Command.SetBack(replica.health().recoveries()));

@@ -1047,6 +1047,38 @@ class RecallTest {
     }
 
     @Test
+    void aRecoverThatLeavesNoEntryAtAllFoundsNoNewCluster() throws Exception {
+        JoinFile join = cluster.dir().join();
+        List<Server> controls = cluster.dir().spec().controls();
+        cluster.followAll(running);
+        long home = Enrolment.credentials(join, null, temp.resolve("home")).id();
+        control.load(List.of(TestCluster.title(0, "film")));
+        long version = control.revoke(home);
+        inForce(version);
+        cluster.stopControl();
+        for (Server replica : controls) {
+            try (Stream<Path> files = Files.walk(Replicas.dir(cluster.dir().dataDir(replica)))) {
+                for (Path log : files.filter(
+                                file -> file.getFileName().toString().startsWith("log_"))
+                        .toList()) {
+                    Files.delete(log);
+                }
+            }
+        }
+        cluster.startControl(0);
+        cluster.startControl(1);
+        awaitProblem(controls.get(0), "replica 2 does not answer");
+        awaitProblem(controls.get(1), "replica 2 does not answer");
+
+        Replica.recover(Replicas.dir(cluster.dir().dataDir(controls.get(0))));
+
+        eventually("it has resumed", () -> control.listing().version() > version);
+        assertThat(control.listing().titleNamed("film")).isNotNull();
+        assertThat(control.listing().settings().keys().revoked()).contains(home);
+        assertThat(Enrolment.credentials(join, null, temp.resolve("new")).id()).isGreaterThan(home);
+    }
+
+    @Test
     void recoverKeepsTheTokenThoughJoinFileIsStaleAndEveryServerSilent() throws Exception {
         String hash = control.listing().settings().keys().enrolmentTokenHash();
         cluster.dir()
