@@ -2,6 +2,7 @@ package hearthcast.core;
 
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.SHARD_A;
+import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
@@ -11,6 +12,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
+import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.message.OrderDecoder;
 import java.util.ArrayList;
@@ -40,6 +42,47 @@ class SmallTreesTest {
         stage.catalog = Stage.ladder(1);
         stage.transport.script = Scripted::flow;
         stage.shard(SHARD_A);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"14, 18", "14, 40", "14, 70", "60, 18", "60, 40", "60, 70"})
+    void aRootIsReplacedWhileTheChannelsFirstShardIsDrained(int boxCount, int segmentsLater) {
+        stage.topology = new Stage(SHARD_A, SHARD_B).topology;
+        origin = stage.origin(20_000_000);
+        List<Shard> shards = List.of(stage.shard(SHARD_A), stage.shard(SHARD_B));
+        begin(boxCount);
+        int first = stage.topology.regions().getFirst().choice(~SegmentKey.title(LIVE), 0);
+        shards.get(first).drain(true);
+        shards.forEach(shard -> shard.onDrained(1L << first));
+        publish(segmentsLater);
+
+        assertThatARootIsReplaced();
+    }
+
+    @Test
+    void soItIsByARestartedShardThatNoViewerHasAsked() {
+        begin(14);
+        stage.lost = datagram -> datagram.to() == SHARD_A
+                && datagram.from() >= Stage.address(FIRST_VIEWER)
+                && datagram.from() < Stage.address(FIRST_VIEWER + joined);
+        stage.shard(SHARD_A);
+        publish(3);
+
+        assertThatARootIsReplaced();
+    }
+
+    @Test
+    void relaysThatARestartedShardInheritsStopOnceNobodyWatches() {
+        begin(14);
+        viewers.clear();
+        stage.shard(SHARD_A);
+        publish(1);
+        stage.stop(address(roots().getFirst()));
+        publish(60);
+        stage.transport.transfers.clear();
+        publish(3);
+
+        assertThat(stage.transport.transfers).isEmpty();
     }
 
     @Test
@@ -199,6 +242,29 @@ class SmallTreesTest {
         assertThat(endings).allMatch(ending -> SegmentKey.rendition(ending.played) == SegmentKey.rendition(rendition));
         assertThat(bytes(each -> isViewers(each) && each.ticket.isCentral()))
                 .isLessThan(bytes(SmallTreesTest::isViewers) / 10);
+    }
+
+    private void assertThatARootIsReplaced() {
+        List<Long> before = roots();
+        stage.stop(address(before.getFirst()));
+        publish(2);
+
+        assertThat(roots()).hasSameSizeAs(before);
+    }
+
+    private static long address(long box) {
+        return Stage.address((int) (box - Stage.id(0)));
+    }
+
+    /** The boxes that take the next segment's top rung from the origin. */
+    private List<Long> roots() {
+        stage.transport.transfers.clear();
+        publish(1);
+        return stage.transport.transfers.stream()
+                .filter(each -> !isViewers(each) && each.ticket.isCentral() && each.ticket.segment() == LIVE + edge)
+                .map(each -> each.ticket.holder())
+                .distinct()
+                .toList();
     }
 
     private static boolean isViewers(Scripted transfer) {

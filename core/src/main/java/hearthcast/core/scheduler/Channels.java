@@ -81,17 +81,18 @@ final class Channels {
         Crowd crowd = crowds.of(reel, now);
         LiveEdges.Edge edge = edges.of(ask.segment);
         recount(crowd, now);
+        boolean isFirst = ask.first || ask.isAnchorDrained;
         if (ask.forCopy) {
             return nameParents(ask, crowd, rung, list);
         } else if (ask.fresh) {
             // One that has relays and only looks for more here is counted at its first shard.
-            if (ask.first || ask.connected == 0) {
+            if (isFirst || ask.connected == 0) {
                 crowd.onViewer(now, ask.connected == 0);
             }
             int behind = edge == null ? 0 : edge.sequence - ask.sequence();
             crowd.behind = behind < MOST_BEHIND ? Math.max(crowd.behind, behind) : crowd.behind;
         }
-        boolean mayOrder = edge != null && (ask.thin || (isLocal && ask.first));
+        boolean mayOrder = edge != null && (ask.thin || (isLocal && isFirst));
         boolean more = true;
         List<Integer> stripes = enlister.stripes(crowd);
         for (int stripe : stripes) {
@@ -195,7 +196,7 @@ final class Channels {
         // A spare is not worth another root.
         boolean lacksOnlySpare = ask.count < 2 || list.size() > 0;
         Member box =
-                child == null || (child.level == 1 && lacksOnlySpare) || crowd.viewers(ask.nowUs) == 0 || child.retired
+                child == null || (child.level == 1 && lacksOnlySpare) || !crowd.mayBeWatched(ask.nowUs) || child.retired
                         ? null
                         : enlister.add(crowd, ask, stripe, rung, child.level, ask.nowUs);
         if (box != null) {

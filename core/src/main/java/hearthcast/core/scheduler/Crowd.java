@@ -89,6 +89,7 @@ final class Crowd {
     private double joining;
     private long joinedUs;
     private long countedUs = Times.LONG_AGO;
+    private long inheritedUs = Times.LONG_AGO;
 
     Crowd(Reel reel, long nowUs) {
         this.reel = reel;
@@ -120,6 +121,16 @@ final class Crowd {
     /** Those that are here, and those that are about to be. */
     double viewers(long nowUs) {
         return Math.max(standing, present(nowUs) + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US);
+    }
+
+    /** A relay has come that another shard ordered, or an earlier start of this one. */
+    void onInherited(long nowUs) {
+        inheritedUs = nowUs;
+    }
+
+    /** An inherited relay's viewers are not counted until they renew their grants. */
+    boolean mayBeWatched(long nowUs) {
+        return viewers(nowUs) > 0 || nowUs - inheritedUs < Sizes.GRANT_LIFE_US;
     }
 
     void expect(double viewers, boolean spread) {

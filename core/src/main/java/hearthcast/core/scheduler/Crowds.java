@@ -188,7 +188,11 @@ final class Crowds {
                 boolean isStalled = reel.isLive() && listed.root() == Reel.STALLED_ROOT;
                 boolean isSlow = reel.isLive() && listed.root() == Reel.SLOW_ROOT;
                 int level = isStalled || isSlow ? 0 : Math.min(listed.root(), Tree.LEVELS) - 1;
-                Carried copy = carry(box, of(reel, nowUs), stripe, reel.rung(listed.segment()), level, nowUs);
+                Crowd crowd = of(reel, nowUs);
+                if (reel.isLive() && carried(box, crowd) == null) {
+                    crowd.onInherited(nowUs);
+                }
+                Carried copy = carry(box, crowd, stripe, reel.rung(listed.segment()), level, nowUs);
                 copy.isStalled = isStalled;
                 copy.isSlow = isSlow;
                 box.stalledUs = isStalled ? nowUs : box.stalledUs;

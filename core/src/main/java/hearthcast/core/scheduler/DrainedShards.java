@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Region;
 import hearthcast.protocol.Times;
 
 /**
@@ -37,6 +38,15 @@ final class DrainedShards {
     /** Whether {@link #toPassOver} is only a guess, since no shard knows how far the others' boxes have got. */
     boolean areBoxesMoving(long nowUs) {
         return nowUs < movingUntilUs;
+    }
+
+    /** Whether the first choice for this key is drained. None is until the shard has been told. */
+    boolean hasFirstFor(long key, Region region) {
+        if (places == 0 || places == -1) {
+            return false;
+        }
+        int first = region.choice(key, 0);
+        return first < Long.SIZE && (places >>> first & 1) != 0;
     }
 
     long toPassOver(long nowUs) {

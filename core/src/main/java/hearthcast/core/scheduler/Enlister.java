@@ -117,7 +117,7 @@ final class Enlister {
     void mend(Crowd crowd, int stripe, long nowUs) {
         dismissSlowRoot(crowd, stripe, nowUs);
         dismissWeakRoot(crowd.tree(stripe), nowUs);
-        for (int nth = 0; nth < MOST_ORDERS && crowd.viewers(nowUs) > 0; nth++) {
+        for (int nth = 0; nth < MOST_ORDERS && crowd.mayBeWatched(nowUs); nth++) {
             int level = crowd.tree(stripe).shortLevel(mayAddRoot());
             if (level == Tree.NONE || enlist(crowd, null, stripe, crowd.reel.top(), level, nowUs) == null) {
                 return;

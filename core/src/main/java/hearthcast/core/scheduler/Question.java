@@ -26,6 +26,10 @@ final class Question {
     boolean forCopy;
     boolean fresh;
     boolean first;
+
+    /** Whether it is for a channel whose first shard is drained. That one still answers, so the home does not pass it over. */
+    boolean isAnchorDrained;
+
     boolean thin;
     boolean crowd;
     boolean upper;

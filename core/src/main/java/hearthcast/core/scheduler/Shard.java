@@ -369,6 +369,11 @@ public final class Shard implements Node {
             playedTitles.set(reel.title().id());
             watchedUs = nowUs;
         }
+        question.isAnchorDrained = reel != null
+                && reel.isLive()
+                && !question.crowd
+                && inboundLink == null
+                && drained.hasFirstFor(~reel.title().id(), ownRegion());
         placer.place(question, reel, inboundLink, Pass.ofCopy(region, place, runs.isCold()));
     }
 
