@@ -607,6 +607,24 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a standby cannot tell a remake that has died from one that is under way",
+            withExceptions = AssertionError.class)
+    void aStandbyFinishesARemakeWhosePublisherDied() throws Exception {
+        leapInAnEvent("top.m3u8");
+        encoder.end(HIGH, LOW);
+        while (!index(current()).hasEnded()) {
+            pass(STEP_MS);
+        }
+        running.clear();
+
+        publisher(encoder, "top.m3u8", true);
+        pass(20_000);
+
+        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+    }
+
+    @Test
     void aRemakeOutwaitsADeadRungOfLongSegments() throws Exception {
         leapInAnEvent("top.m3u8");
         encoder.segment(41, HIGH);

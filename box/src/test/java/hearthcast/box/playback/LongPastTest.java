@@ -132,6 +132,31 @@ class LongPastTest extends ChannelStage {
     }
 
     @Test
+    void soDoThoseThatAParameterInThePathMayChoose() throws Exception {
+        var named = cdn.script;
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? Cdn.ok(named.apply(ask).body().replace(".ts", ".ts;r=a"))
+                : Cdn.ok(Cdn.media(ask.name()));
+        beginToRead();
+
+        assertThat(uris().get(40)).isEqualTo("hearthcast-2-40-s40.ts");
+    }
+
+    /** RFC 8216, 4.3.2.2: a range without an offset has to follow one of the same URI. */
+    @Test
+    void aRangeStatesItsOffsetWhereThePastOfItsFileHasAnotherName() throws Exception {
+        cdn.script = ask -> ask.name().equals("v.m3u8")
+                ? Cdn.ok(IntStream.range(0, made)
+                        .mapToObj(n -> "#EXTINF:2,\n#EXT-X-BYTERANGE:8%s\nall.ts?t=1\n".formatted(n == 0 ? "@0" : ""))
+                        .collect(Collectors.joining("", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n", "")))
+                : Cdn.ok("\0picture".repeat(made));
+        beginToRead();
+
+        assertThat(uris().getFirst()).isNotEqualTo(uris().getLast());
+        assertThat(text("v.m3u8")).contains("BYTERANGE:8@640\nall.ts\n");
+    }
+
+    @Test
     void soDoesAGapAmongThem() throws Exception {
         made = 5;
         chooseByQuery(7);

@@ -76,6 +76,7 @@ public final class LiveStream {
     private int offeredTracks;
     private @Nullable Long playableSinceMs;
     private long changedAtMs;
+    private long movedAtMs = Long.MIN_VALUE;
 
     /** Since when a listed segment has been left untaken, with no other read or taken. */
     private long stuckSinceMs = Long.MAX_VALUE;
@@ -142,6 +143,7 @@ public final class LiveStream {
         dirty |= changed;
         changedAtMs = changed ? nowMs : changedAtMs;
         boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
+        movedAtMs = hasMoved ? nowMs : movedAtMs;
         stuckSinceMs = hasMoved || !source.hasUntaken() ? Long.MAX_VALUE : Math.min(stuckSinceMs, nowMs);
         if (!source.isReady(true)) {
             return false;
@@ -223,6 +225,11 @@ public final class LiveStream {
         LiveStream whole = new LiveStream(input, 0, env, notices);
         whole.live.keepAll();
         return whole;
+    }
+
+    /** When the encoder last wrote something, or a further segment was read. */
+    long movedAtMs() {
+        return movedAtMs;
     }
 
     /** Of its last index, unpacked. */

@@ -805,6 +805,8 @@ final class LiveWindow {
             Reference file = item.reference();
             String prefix = prefixes.remove(sourceSequence);
             if (prefix != null) {
+                // The next range of its file has another URI, and so cannot do without its offset.
+                spliced |= file != null && !file.isWhole();
                 return new Listed(
                         item.line()
                                 .withUri(Reference.prefixed(

@@ -67,6 +67,7 @@ final class Remake {
     private boolean proceed(long nowMs) throws IOException {
         if (edition < 0) {
             if (!whole.prepare(nowMs) || !whole.source().hasEnded()) {
+                workedMs = whole.source().hasEnded() ? Math.max(workedMs, whole.movedAtMs()) : workedMs;
                 return nowMs - workedMs < PATIENCE_MS
                         || giveUp(new BadInput("the encoder has not finished, or cannot be read"));
             }
