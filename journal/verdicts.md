@@ -42,7 +42,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K20, revoked through a retirement | not a bug | `ControlServerTest.aHomeThatIsRevokedThroughARetirementComesBackWithItsId` passed with no change. |
 | K21, a passing read error | fixed | `AllowanceTest.aCountThatCouldNotBeReadIsTakenBackAtALaterStart`, `DiskCacheTest.aListThatCannotBeReadCostsNoSegment`; [entry](bugs/passing_read_error_costs_month.md) |
 | K21, a box of 3c44df0 | impossible | It has lent and stored no count. Any guess below the limit may pass the limit. |
-| K22 | A choice | A paused player sends nothing, and so cannot be told from one that has left. Any bound in time fails a longer pause. Keeping each name's last replaced edition would not, but can double the disks. [Entry](bugs/paused_viewer_loses_edition.md) |
+| K22 | A choice | A paused player sends nothing, and so cannot be told from one that has left. Any bound in time fails a longer pause. Keeping each name's last replaced edition would not, but can double the disks, and was not built. [Entry](bugs/paused_viewer_loses_edition.md) |
 | K23, a mount point or link | fixed | `RecallTest.aReplicasFolderThatLeadsToAnotherDiskIsRestoredThere`; [entry](bugs/restore_over_mount_point.md) |
 | K23, power cuts of boxes and origins; Ratis after its close | not reached | |
 | K24 | impossible | Without the close's backup nothing records which leases it paid. The group closes nothing until the operator accepts that: `ReconcilerTest.noPeriodClosesOnAWordAloneUntilReplaysAreAccepted`; [entry](bugs/known_replay_paid_twice.md). After a million receipts it [refuses the name](bugs/backup_ends_doubt_too_soon.md). |
@@ -56,7 +56,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K28, valid in its role; like ciphertext, with a segment's size; binary, as a key of sample encryption | Impossible | A sound source may send the same bytes. `MessagesTest.soIsOneOfASizeThatASegmentCanHave` is expected to fail. |
 | K28, local files | Not a bug; nothing was run | A local file has no status to be wrong about. It is the operator's package, and players get its bytes as they would from a web server. |
 | K29, MP4 and low-latency DASH; the next is a later range | Fixed | `GrowingFilesTest`, `LiveFilesTest`. [Entry](bugs/shaka_low_latency_is_cut_short.md) |
-| K29, a file that looks finished and grows later | Impossible | Until it grows it equals a finished one, and any fixed wait can be outlasted. By then the next sequence number is signed and played. `StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` is still expected to fail. |
+| K29, a file that looks finished and grows later | Impossible | Until it grows it equals a finished one, and any fixed wait can be outlasted. By then the next sequence number is signed and played. A later viewer of the library gets the cut copy too, since it asks by key, and a key never has two contents; having it read each index first was not built. `StandbyTest.whatAFileGainsAfterTheNextWasTakenIsOnItsTrack` is still expected to fail. |
 | K30 | Not a bug | Each flag vouches for what no reader can tell, and the default is safe: `HttpSourceTest.anAnswerThatMayHaveBrokenOffIsNotTakenForTheFile`, `LiveTimelineTest.norIsItIfTheEncoderKeepsItsInitialisationSegmentAndIsLateWithItsFirst` |
 | K31 | Fixed, for all three triggers | `ChannelPlayerTest`, `ReloadersTest`. [Entry](bugs/player_led_into_next_programme.md) |
 | K32, a publisher of 0.4.0 restarts | Fixed | No number goes back: the player gets 404, and has to reload. `ControlServerTest.aPublisherThatNamesNoProgrammeBeginsAnotherUnlessItTakesOver`; [entry](bugs/old_publisher_sets_numbers_back.md) |
@@ -80,7 +80,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K43, a `SegmentList` drifts | Not reached | By reading, players get the times that the source states. |
 | K43, a viewer returns; thumbnails | See [the gateway's](gateway.md) | |
 | K44, `index` and `bitstreamSwitching` | Fixed | `SourceBytesTest.anMpdNamesNoFileThatTheTitleLacks`. [Entry](bugs/template_side_files_missing.md) |
-| K44, an unknown tag at a spliced window's head | Impossible from one playlist; telling by several was not tried | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. |
+| K44, an unknown tag at a spliced window's head | Impossible from one playlist; telling by several was not built | Before the first segment, a tag of the playlist and one of that segment are written alike. Keeping it would put an ad's cue on another segment. By reading, two playlists tell too little: an event's first segment never changes, and an encoder may repeat a running ad's cue at each head. |
 | K44, a dead backup stays listed | Fixed for a recording; not a bug while the channel runs | Players read a top playlist once, and need a backup that returns. [Entry](bugs/recording_offers_dead_rung.md) |
 | K45 | The 404s were not repeated; the other two were not reached | [One run](live-sightings.md) |
 | K46 | fixed | By [nonces](nonces.md) and terms, so repair need compare no hashes: `OriginUploadsTest.noHomeGetsTheFirstRunsBytesFromADiskThatReturnsAfterAResume`, `ReusedIdTest`, `OriginsTest.anOriginRefusesOtherBytes...` |
@@ -176,21 +176,21 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K116: no shard answers; starting origins | Fixed | [The entry](bugs/home_stays_at_useless_origin.md) |
 | K116: a second stall | Not reproduced | `TwoOriginsTest.theOnlyOriginThatHasATitleIsWaitedForThroughEachOfItsStalls` passed before any change. |
 | K116: an outage of over 8 s | Not a bug, by reading | No origin can serve then, and the early refusal is [a fix](bugs/dead_origin_refused_late.md). |
-| K116: signed URLs | Not reached | |
+| K116: signed URLs | Not a bug, by reading | No origin has a URL that works until the source has given its manifests again. The request is [refused once](bugs/known_signed_urls_expire.md), in time. |
 | K117, a dead scheduler | fixed | `HomeSourcesTest.aSchedulerThatDiesWhileControlKeepsTheHomeWaitingIsLeftAtOnce`; [entry](bugs/search_keeps_home_at_dead_scheduler.md) |
 | K117, no server in reach | impossible | Only a server can tell a home of a title, or of its fallback. |
 | K118 | Fixed | [The entry](bugs/restarted_holder_is_avoided.md) |
 | K119 | Open, as before; no new try | A witness is an address that the home has no flow to, and such a cluster has only one that answers greetings. `ReachTest` has the expected failure. |
-| K120 | Not reached | |
+| K120 | Symmetric routers, and a carrier's NAT without hairpinning: impossible without a server that relays. The bare routers, the stall and a home without UDP: not reached. | No port can be foreseen, or no packet comes back in. The README lists both as limits, and `RoutersTest.neighboursBehindOneCarriersNatAreNotIntroduced` shows that such homes are not paired. |
 | K121: three slow far boxes | Fixed if they are over a minute apart | `NeighboursTest.slowBoxesThatAreMinutesApartShowNoFullLink`, seen to fail without it. Closer ones still count as [a full link](bugs/one_slow_far_box_shuts_region.md). |
 | K121: a first segment on a thin line | Open after a try | [The entry](bugs/thin_start_leaves_its_boxes.md). The other triggers were not reached. |
 | K122 | Open; no fix was tried | World 5071 downgrades 7,229 and 7,381 on two seeds, and 1,424 and 2,664 with 0.4.0. Its cap is full, and over half of live requests are lowered. `SearchTest.thinChannelsUnderASmallCapKeepTheTopRung` is expected to fail. |
 | K123 | Not reached | |
 | K124, a detour; other ads, for `publish` | Fixed | [Entry](bugs/passing_trouble_at_source_lasts.md). An origin's renewal of an in-place title with other ads was not reached. |
-| K124, a URL works once | A playlist's: not a bug. A segment's: not reached. | `CdnTest.aPlaylistsUrlMayWorkOnlyOnce` |
+| K124, a URL works once | A playlist's: not a bug. A segment's: outside the contract, by reading. | `CdnTest.aPlaylistsUrlMayWorkOnlyOnce`. A segment is looked at before and after it is read, which is what shows a changed package, and the manual says that a file takes up to five requests. |
 | K124, the first address is down | Fixed | `SecondAddressTest`. [Entry](bugs/source_has_only_first_address.md) |
 | K124, key hosts alternate | Impossible, if the key cannot be read | It looks like a new key. By reading, keys that can be read are compared. |
-| K124, a second run of one package | Not reached | The earlier run fails [by design](nonces.md). |
+| K124, a second run of one package | Not a bug, by reading | The package is not refused: the later run takes the upload over and lists it. The earlier one fails [by design](nonces.md), as the manual says. |
 | K125 | impossible | A released home cannot read a nonce, and leaving that out brings K25 back. |
 | K128 | As K27, K29 and K30 | |
 | K132 | fixed | `apply` refuses; see K2 |

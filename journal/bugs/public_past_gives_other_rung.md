@@ -11,3 +11,6 @@
 **Test.** `LongPastTest.andThoseOfRungsWhoseQueriesAreNotSeenToChoose`, seen to fail first.
 
 **Cost.** With `--public-urls` and any query, what came before the publisher has no fallback in mid-play. A private source's past has longer names.
+
+**Two holes,** which the same tester read. A parameter after a semicolon did not count as a query. And a single file's first range after its renamed past had no offset, which RFC 8216 forbids; this fix had widened that.
+Such a playlist now states every offset. `soDoThoseThatAParameterInThePathMayChoose` and `aRangeStatesItsOffsetWhereThePastOfItsFileHasAnotherName` were seen to fail first.

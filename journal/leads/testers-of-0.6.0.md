@@ -7,9 +7,17 @@ None of these was shown to repeat, unless it says so. Those that were settled ha
 | Elections | With the growing timeout, failover took up to 7.2 s after leaders' short pauses, and a cut-off leader called itself leader for 12.6 s. With 0.9 s of delay each way, control needed 24 s, and the ledger had no leader after 30 s. | One run |
 | The cap | Three origins under 6 Mbps refused two homes of 1.6 Mbps 3 times in 35, and one origin never did | One run |
 | Records | `record_run.py 2711 150 mixed` broke 6 rules of 41 at a3ffbe06, five around a stall of the whole machine; one home did not regain the top rung. `702 170 live`, with garbled datagrams, broke two at ccaf7ef0: leases of up to 4.6 s, and six refusals. Both ran at loads up to 300 or more. | One run each |
-| Live edge | A restarted shard believes an old edge for 1.25 segments. `Pool.askOriginForEdge` asks only the origin of the root's pass. | Reading |
+| Live edge | A restarted origin that is cut off dates its edge anew. `Pool.askOriginForEdge` asks only the origin of the root's pass. | Reading |
 | Choice of origin | A home stays with an origin that has no lease, or is slow but not silent | Reading |
-| Sources | Where a name's servers differ in their ETags, a change of address can refuse a package. A harmless `auth_mode` counts as a credential, also with the `--public-urls` that the refusal advises. | Seen; reading |
-| Recordings | A remake of a clock-numbered MPD lacked one of 151 files. `--standby` does not resume a remake. | One run; reading |
-| Publisher | A stored ad that recurs may pass for the last segment after an outage. A standby forgets that a ladder is unfit to mix. Rungs counted discontinuities differently when encoder and publisher restarted together. | Reading; the last seen once |
+| Recordings | A remake or a rerun may never see the end, if a dead playlist's numbers are higher than the ended rung's (`LiveHls.diedBefore`). A source that is away for 15 s after the end leaves an unread past as gaps, until a rerun. | Reading |
+| Publisher | A rendition that has never had a segment takes a new track at each takeover, of 253 | One test, with 249 of them |
 | Players | Video.js stalled when its box died, despite a fallback. It was not compared with two web servers. | Four runs |
+
+## Settled without a fix
+
+| Lead | Verdict |
+|---|---|
+| A remake of a clock-numbered MPD lacked one of 151 files | No bug, as far as it could be traced. For 300 s without a timeline, ffmpeg writes 150 files of pictures and 151 of sound, the last of 232 bytes. Its MPD ends at 300.0 s, and so lists 150. That was one run of ffmpeg alone; the remake was not repeated. |
+| A standby forgets that a ladder is unfit to mix | No bug. It does forget, but a gateway mixes no segment that a publisher has inherited. `AutoStreamTest.aStandbyMixesOnlyWhatItHasComparedItself` passed before any change. |
+| Where a name's servers differ in their ETags, a change of address can refuse a package | Stays, by reading. One change of ETag before a file is read is also all that shows a replaced file, as `SourceBytesTest.aFileThatIsReplacedUnreadIsRefusedThoughItsSizeAndSampleStay` has it. Trusting a new address would publish mixtures from any name that rotates. The refusal names both ways on. |
+| `--standby` does not resume a remake | Open, and no fix was built. `HandoverTest.aStandbyFinishesARemakeWhosePublisherDied` is expected to fail. A standby that has just started cannot tell a remake that died from one under way, or from one that can never work, so each of its starts would upload the event again. |

@@ -32,7 +32,8 @@ class RemakeTest extends ChannelStage {
     RemakeTest() throws IOException {
         cdn.script = ask -> switch (ask.name()) {
             case "top.m3u8" ->
-                Cdn.ok("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=9000\nhigh.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=3000\nlow.m3u8\n");
+                Cdn.ok(
+                        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=9000\nhigh.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=3000\nlow.m3u8\n");
             case "high.m3u8", "low.m3u8" ->
                 Cdn.ok(IntStream.range(0, SEGMENTS)
                         .mapToObj(n -> "#EXTINF:20,\n" + ask.name().replace(".m3u8", "-" + n + ".ts\n"))

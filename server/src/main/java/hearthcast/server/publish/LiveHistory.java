@@ -142,8 +142,10 @@ final class LiveHistory {
         }
         Map<URI, String> prefixes = new HashMap<>();
         byPath.forEach((path, files) -> {
-            boolean mayBeChosen =
-                    TrackLayout.hasOwnNames(path) || files.keySet().stream().anyMatch(url -> url.getRawQuery() != null || url.getRawPath().contains(";"));
+            boolean mayBeChosen = TrackLayout.hasOwnNames(path)
+                    || files.keySet().stream()
+                            .anyMatch(url -> url.getRawQuery() != null
+                                    || url.getRawPath().contains(";"));
             if (files.size() > 1 || mayBeChosen) {
                 prefixes.putAll(files);
             }
