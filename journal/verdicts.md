@@ -100,9 +100,10 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K52 | Fixed, but for the README's row | `SourceSecretsTest.aCredentialThatTheSourceRepeatsReachesNoHome`, `norDoesAShortOneOrOneThatTheSourceGave`. [Entry](bugs/session_token_reaches_homes.md) |
 | K53, K126 | fixed | `DirectorySyncTest.aSchedulerWhoseDiskMayBeOldGivesNoGrantsUntilItHearsControl`; [entry](bugs/old_disks_serve_revoked_home.md) |
 | K54, K138 | impossible | While one token enrols many homes, colluders sign just what honest homes would. [The ceiling](farming.md) bounds it. Periods that were closed without one have been paid. |
-| K55, K62, K63 | not reached | Each needs a new design of keys, hashes or the transport. |
+| K55, K63 | no promise is broken, by reading; no fix was tried | The manual lists each under what is not protected. Each needs a new design of keys or the transport. |
+| K62 | no promise is broken, by reading; no fix was tried | Only the maker of both packages can arrange the collision, and homes then play that maker's earlier package, verified. [A longer hash](formats.md) changes every stored manifest. |
 | K56, by enrolling again | impossible | A token that enrols anyone enrols it, until that is replaced. |
-| K56, a restarted shard's grants | open, no fix tried | `OldDirectoryTest.aRevokedHomeAlsoLosesThoseFromBeforeItsShardRestarted` is expected to fail. Grants outlive their shard on purpose, and it cannot know whom to tell. |
+| K56, a restarted shard's grants | open after an attempt | `OldDirectoryTest.aRevokedHomeAlsoLosesThoseFromBeforeItsShardRestarted` is expected to fail. [What was tried](bugs/upload_switch_takes_minutes.md). |
 | K57 | fixed | `RecallTest.aTokenThatWasReplacedAfterTheBackupStaysReplacedThoughEveryDiskIsLost`, and [a late server](bugs/late_server_revives_token.md) |
 | K58 | fixed | `KeyRotationTest.everyTitleThatIsListedBeforeTheRetirementIsSignedAgain`; [entry](bugs/retirement_misses_late_title.md) |
 | K59, K137: a liar that knows the queue, or has a clock 1% slow | No longer as recorded | At a limit of 16 Mbps, behind 7 to 200 ms, the household keeps 79 to 99%, where [16% was recorded](false-arrivals.md). Two of those ten miss the mark of 80% by a point. `PeerCongestionTest.behindAShortBufferALiarUnderALowLimitLeavesTheHouseholdMostOfItsLine` pins three. |
@@ -123,7 +124,7 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K70; K71, a silent server | impossible | The silent may know of a revocation, a key or a lower cap, or hold the share. So going on takes the operator's word: `control waive`, `control resume` or `apply --stopped`. |
 | K71, every server on new hosts | not a bug | In one run of real processes, control resumed by itself. |
 | K72 | fixed | `ElectionTimeoutTest`; [entry](bugs/slow_votes_elect_nobody.md) |
-| K73 | Not reached | |
+| K73 | not reached | Its [entry](bugs/takeover_waits_for_old_leader.md) says that no origin ran meanwhile, so a new process's start bounds the wait. It was not run again. |
 | K74, servers' messages | Fixed | `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, once over 400 seeds; [entry](bugs/servers_nonsense_stops_homes.md) |
 | K75 | Fixed for two slow stores | `ReadSharesTest`. Several more, one after another, can still take every search until their first reads end. [Entry](bugs/two_slow_stores_stop_third.md) |
 | K76 | 16 MiB segments and 512 waiting calls: not a bug | [One run](bugs/origins_collapse_under_channels.md) with 512 MB of heap. `DiskCallsTest` shows that the 513th call is told to try again, on the pool alone. |
@@ -199,7 +200,8 @@ The runs beside nginx were one each, on a loaded machine, with hls.js 1.7.5, Sha
 | K140, three minutes | Open, with an expected failure; no fix was tried | Two minutes stands, and a grant that is used to its end takes up to 150 s. [Entry](bugs/credit_takes_over_two_minutes.md) |
 | K141 | impossible | As K6 and K66. |
 | K142, a cut-off standby | impossible | It would be a second writer. |
-| K142, `inbound_mbps`; a dead scheduler's boxes | not reached | |
+| K142, a dead scheduler's boxes | a measured choice, and kept | [Idle boxes ask for one acknowledgement in four](fewer-datagrams.md). That costs time, and no promise. It was not measured again. |
+| K142, `inbound_mbps` | not reached | |
 | K143, "give a ladder dates" | Fixed | As K104. The advice has left the manual. |
 | K143, dash.js after a leap over lost segments; VLC | Not reached | |
 | K147 | Open | Both tests are seeded and in virtual time, so only a change of code can flip them. The cause is the known issue `top_rung_returns_late`, which is still open. Thirty new seeds passed. |

@@ -13,4 +13,4 @@ That is decided before the entry is written, so 0.5.0's logs replay as they ran.
 
 **Left, and impossible.** If control's `cluster.toml` lacks the origin too, nothing that control can read differs from a cluster that never had it. The restore's first step is to put back the latest file. `RetiringOriginsTest.andForOneThatItsOwnFileLacksToo` is expected to fail.
 
-**Tests.** `RecallTest.roomIsLeftForASilentOriginThatWasAddedAfterTheBackupUntilItIsHeard`, seen to fail first, and `orUntilTheOperatorSaysThatItHasStopped`; `RetiringOriginsTest`.
+**Tests.** `RecallTest.roomIsLeftForASilentOriginThatWasAddedAfterTheBackupUntilItIsHeard`, seen to fail first, and `orUntilTheOperatorSaysThatItHasStopped`; `RetiringOriginsTest`. The tester's script could not run: its `publish` exited with 1 for the servers across the cut.

@@ -1,6 +1,6 @@
 # Origins brought an old header back beside the one that was changed
 
-**Found by** a model tester of origins, by reading. It was shown in a test, and not on real processes.
+**Found by** a model tester of origins, by reading. A model tester of sources wrote a script for the second case, `second_header_undoes_first`. The fix was shown only in tests.
 
 **How it showed.** One origin missed a `publish --in-place` that changed one header and dropped another, and then took `source-headers` for a third. Both origins ended with the old value and the dropped header. If each of two origins missed a different `source-headers`, the earlier was undone.
 

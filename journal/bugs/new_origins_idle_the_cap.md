@@ -29,7 +29,7 @@ At first an origin that returned empty asked for its share at its start, and gav
 **Left.** The tester's other trigger empties an origin under viewers who need 80% of the cap. The share now moves, and 22 of 24 Mbps are sent, but the script still breaks: from 25 to 45 s after the kill, a quarter of requests
 were refused with three origins, before that last change, and a third, a third and 14% in three runs with two. In the one that went on, that fell to 3% from 53 s, and to none from 76 s. It looks like a backlog that drains with little room to spare, and was not traced.
 Twice, with three origins, 2 to 3% were refused before any fault. `emptied_origin_leaves_backlog` shows it.
-A later build refused 13 of 240. The script's viewers ask at eight times the speed of play, and an origin believes their urgency up to three times. At the speed of play, 3 of 120 were refused. That is one run each, so it does not settle the cause.
+A later build refused 13 of 240. The script's viewers ask at eight times the speed of play, and an origin believes their urgency up to three times. At the speed of play, 3 of 120 were refused. That is one run each, so it does not settle the cause. No fix has been tried.
 
 **Also fixed.** `apply --stopped` was ignored if the retired origin held nothing, though the word lets other shares move. That is from reading.
 

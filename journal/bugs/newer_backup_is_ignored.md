@@ -10,4 +10,4 @@
 
 **Limit.** Titles, purges and withdrawals of both sides were and are kept. For a title that both list, the fallback and popularity are the servers', since nothing records whether they were set after the first restore.
 
-**Test.** `RecallTest.aNewerBackupIsInForceAfterTheRestoreOfAnOlderBesideWhatWasSetMeanwhile`, seen to fail first.
+**Test.** `RecallTest.aNewerBackupIsInForceAfterTheRestoreOfAnOlderBesideWhatWasSetMeanwhile`, seen to fail first. The tester's script holds.

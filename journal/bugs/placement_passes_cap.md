@@ -23,6 +23,9 @@ A model tester read that a full cap then looked part idle. The dashboard and the
 
 **Left.** A sudden rise is charged up to 0.5 s late, and what passes half of the cap not at all. Receipts and enrolment were [counted later](enrolment_passes_cap.md): they took 25 bits a second for each home, and 2 KB once. Twenty enrolments a second beside a full cap of 2 Mbps made it 2.15 (`enrolment_passes_cap`).
 
+**Tried for a crowd during a cut.** An origin was made to leave half its share unused while a listed shard is silent. `andForACrowdThatComesDuringTheCut` then passed. It was taken out: an origin cannot tell a cut from a death, so every dead scheduler would halve the cap, just when its boxes are out of use.
+Holding the shard back has the opposite fault, since it cannot tell a cut from dead origins, when only boxes can serve.
+
 **Test.** `PlacementUnderCapTest`, written with the fix. It does not cover the one line that lowers a real origin's limiter, which the runs above show.
 
 ## Details, as of 0.6.0

@@ -12,4 +12,4 @@
 
 **Left.** If the backup is from before the first restore, a difference may be older than what the late server knows, and noting it would discard that. The manual asks for a new backup after each restore. A command that changed nothing that control knew of leaves no difference either. `RecallTest.norIfTheFirstBackupIsRestoredAgain` is expected to fail.
 
-**Test.** `RecallTest.aServerThatMissedTwoRestoresUndoesNothingThatWasDoneAfterTheSecondBackup`, seen to fail first.
+**Test.** `RecallTest.aServerThatMissedTwoRestoresUndoesNothingThatWasDoneAfterTheSecondBackup`, seen to fail first. The tester's script holds.

@@ -16,4 +16,7 @@ and gives `REVOKED` for schedulers' silence until it is served again.
 **What remains.** A shard that has just restarted does not know its earlier grants, which then last their 100 s. Boxes that have learned that uploads are off come back only at their next poll.
 A home that makes no request while the directory names it never learns the reason.
 
+**Tried for the restart.** Boxes were made to ignore grants of an earlier term. The test still failed, presumably since its box has not yet rejoined, and it would end honest viewers' grants at every restart. It was taken out.
+The rest were not built. A shard that tells every box of each recent revocation sends up to 128 datagrams a box at each restart. Boxes that poll the directory as they rejoin all poll at once, and miss a later revocation. Boxes that name their holders to the new shard would do, but that changes the protocol.
+
 **Tests.** The three stories of the switch and of revoked homes in `OldDirectoryTest`.
