@@ -6,7 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hearthcast.BadInput;
+import hearthcast.box.gateway.GatewaySettings;
 import hearthcast.client.Fetched;
+import hearthcast.client.directory.Played;
+import hearthcast.server.publish.ClusterDestination;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -318,11 +326,49 @@ class RolesTest {
                 new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED));
         try (BoxProcess box = BoxProcess.start(settings)) {
             awaitPlayable(box.fetcher(), SegmentKey.of(film, 0, 2));
-            try (InputStream metrics = URI.create(box.info().metrics()).toURL().openStream()) {
-                assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
-                        .contains("hearthcast_viewer_bytes_total{source=\"central\"} 0.0")
-                        .contains("hearthcast_viewer_segments_total{kbps=\"400\"} 1.0");
-            }
+            assertThat(metrics(box))
+                    .contains("hearthcast_viewer_bytes_total{source=\"central\"} 0.0")
+                    .contains("hearthcast_viewer_segments_total{kbps=\"400\"} 1.0");
+        }
+    }
+
+    @Test
+    void whatAPlayerAndAnApplicationGotIsCountedAtTheBoxAndTheScheduler(@TempDir Path own) throws Exception {
+        Files.write(own.resolve("0.ts"), TestSegments.bytes(150_000, 1));
+        Path playlist = Files.writeString(
+                own.resolve("v.m3u8"), "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n");
+        try (Resources resources = new Resources();
+                HttpClient player = HttpClient.newHttpClient()) {
+            Neighbourhood quiet = resources.add(new Neighbourhood(own.resolve("cluster"), Wiring.DIRECT));
+            var destination = resources.add(new ClusterDestination(quiet.dir(), quiet.cluster().control()));
+            new EditionUpload(destination, (_, _) -> {}).publish(new Edition(playlist), "show");
+            long clip = SegmentKey.of(quiet.publish("clip", 1, false), 0, 0);
+            BoxProcess box = resources.add(BoxProcess.start(new BoxSettings(
+                    quiet.dir().joinFile(),
+                    own.resolve("box"),
+                    null,
+                    Addresses.LOOPBACK,
+                    new GatewaySettings(Addresses.toSocket(Addresses.LOOPBACK), List.of(), List.of()),
+                    Addresses.toSocket(Addresses.LOOPBACK),
+                    new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED))));
+            HttpRequest segment = HttpRequest.newBuilder(URI.create(box.info().gateway() + "/show/0.ts")).build();
+
+            eventually("it plays", () -> player.send(segment, BodyHandlers.discarding()).statusCode() == 200);
+            awaitPlayable(resources.add(ViewerClient.connect(quiet.dir().joinFile(), own.resolve("app"), null)), clip);
+
+            assertThat(metrics(box)).contains("hearthcast_viewer_bytes_total{source=\"central\"} 150000.0");
+            eventually("both have reported", () -> quiet.status(quiet.scheduler()).sum(Played.BYTES, "central") == 350_000);
+        }
+    }
+
+    @Test
+    void aBoxKnowsHowOldAChannelsNewestSegmentIs() throws Exception {
+        long newest = SegmentKey.of(cluster.publish("stalled", 2, true), 0, 1);
+        try (BoxProcess box = BoxProcess.start(settings(folder.resolve("latecomer"), 0, 0))) {
+            awaitPlayable(box.fetcher(), newest);
+
+            eventually("it has an age", () -> box.fetcher().newestFor(newest).get().isPositive());
+            assertThat(box.fetcher().newestFor(newest - 1).get()).isZero();
         }
     }
 
@@ -498,6 +544,12 @@ class RolesTest {
                 null,
                 null,
                 new Household(slots, 1, cacheBytes, Hours.ALWAYS, Household.UNLIMITED));
+    }
+
+    private static String metrics(BoxProcess box) throws IOException {
+        try (InputStream page = URI.create(box.info().metrics()).toURL().openStream()) {
+            return new String(page.readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     private static long files(Path folder) throws IOException {

@@ -129,6 +129,21 @@ class SignsTest {
     }
 
     @Test
+    void aHomeThatTunesInLearnsHowLongTheEdgeHasStoodStill() {
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(50_000_000);
+        stage.runMs(2_000);
+        origin.onPublished(LIVE + 7);
+        stage.runMs(30_000);
+        Home viewer = stage.viewer(50);
+        Ending.request(viewer, SegmentKey.of(1, 0, Integer.MAX_VALUE));
+        stage.runMs(20);
+
+        assertThat(viewer.newestForUs(LIVE + 7)).isBetween(29_900_000L, 30_020_000L);
+        assertThat(viewer.newestForUs(LIVE + 6)).isZero();
+    }
+
+    @Test
     void theHighestSequenceOnlyAsksForTheLiveEdge() {
         stage.shard(SHARD_A);
         Origin origin = stage.origin(50_000_000);

@@ -14,6 +14,7 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -52,18 +53,7 @@ class PlayedTest {
     @ValueSource(booleans = {true, false})
     void aReportCountsOnceWhetherItOrItsAnswerWasLost(boolean wasRead) throws Exception {
         Played counted = new Played();
-        Queue<HttpExchange> lost = new ConcurrentLinkedQueue<>();
-        HttpServer scheduler = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> {
-            if (wasRead || !lost.isEmpty()) {
-                collect(counted, exchange.getRequestBody().readAllBytes());
-            }
-            if (lost.isEmpty()) {
-                lost.add(exchange);
-            } else {
-                exchange.sendResponseHeaders(200, -1);
-            }
-        });
-        scheduler.start();
+        HttpServer scheduler = leavingOneUnanswered(counted, wasRead);
         Played played = new Played();
         URI url = Hosts.url(LOOPBACK, scheduler.getAddress().getPort());
         try (AdminClient client = client()) {
@@ -81,6 +71,24 @@ class PlayedTest {
     }
 
     @Test
+    void aLostReportIsRepeatedThoughItsHomeHasNoMoreToTellThatScheduler() throws Exception {
+        Played counted = new Played();
+        HttpServer scheduler = leavingOneUnanswered(counted, false);
+        Played played = new Played();
+        try (AdminClient client = client()) {
+            played.add(Played.Count.PEER, 1_000);
+            played.tell(client, Hosts.url(LOOPBACK, scheduler.getAddress().getPort()), KEYS.credentials(1), null);
+            for (int polls = 0; counted.counts().get(Played.Count.PEER) == 0; polls++) {
+                assertThat(polls).isLessThan(30);
+                played.repeatAll(client, KEYS.credentials(1), Runnable::run);
+            }
+        } finally {
+            scheduler.stop(0);
+        }
+        assertThat(counted.counts()).containsEntry(Played.Count.PEER, 1_000L);
+    }
+
+    @Test
     void aRestartedSchedulerCountsNoRepeatOfWhatItsLastStartMayHaveCounted() {
         Played counted = new Played();
         var repeat = new Played.Report(1, 0, 1L << 40, 1_200_000L, Map.of(Played.Count.PEER, 7L), List.of(), List.of());
@@ -95,6 +103,22 @@ class PlayedTest {
         collect(counted, body);
         collect(counted, body);
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 14L);
+    }
+
+    private static HttpServer leavingOneUnanswered(Played counted, boolean wasRead) throws IOException {
+        Queue<HttpExchange> lost = new ConcurrentLinkedQueue<>();
+        HttpServer scheduler = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> {
+            if (wasRead || !lost.isEmpty()) {
+                collect(counted, exchange.getRequestBody().readAllBytes());
+            }
+            if (lost.isEmpty()) {
+                lost.add(exchange);
+            } else {
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        scheduler.start();
+        return scheduler;
     }
 
     private static void collect(Played counted, byte[] body) {

@@ -30,6 +30,12 @@ class DuesTest extends LedgerStories {
             TestCluster.eventually("it is charged", () -> sum(admin, List.of(origin), "origin_dues_bytes") >= answered);
             TestCluster.eventually("it has made up for that", () -> roomAt(admin, origin) == 0);
 
+            double before = sum(admin, List.of(origin), "origin_dues_bytes");
+            var _ = Enrolment.credentials(cluster.join(), null, Files.createDirectory(dir.resolve("first")));
+            TestCluster.eventually(
+                    "a handshake and a reply are charged",
+                    () -> sum(admin, List.of(origin), "origin_dues_bytes") > before + 2_500);
+
             TestCluster.eventually("it leaves room", () -> {
                 var _ = Enrolment.credentials(cluster.join(), null, Files.createTempDirectory(dir, "home"));
                 return roomAt(admin, origin) > 2_000;
