@@ -55,12 +55,15 @@ None was run, unless its row says so.
 | Test | Verdict | Reason |
 |---|---|---|
 | `LedgerRestoreTest`, `LedgerClusterTest`, the audit's `payouts` | Safer; weaker on availability | A true `--paid` that no file bears out now needs `--accept-loss`, and the step that did without it is gone. The exports are the same. |
-| `PlayedTest` | As strict | The expected failure asked the opposite of another test, of the same input. Its scheduler is now killed, and the other's still paused. It passed for a while, and is expected to fail again. |
+| `PlayedTest` | As strict | The expected failure asked the opposite of another test, of the same input. Its scheduler is now killed, and the other's still paused. It passed for a while, and is expected to fail again. The paused one now also survives a repeat. Both were run, as were [planted faults](bugs/lost_report_is_never_counted.md). |
 | `SecondAddressTest`, `SmallSharesTest`, `NonsenseTest`, `PilotTest` | Stricter | They must pass now. |
 | `SlewedClockTest`, never released | As strict | It times a debt where it timed a transfer, and so uses no socket. |
 | `NonsenseTest.everyCoreSurvivesAFaultyServersNonsense`, never released | Lighter | It went from 400 tries to 60. The 400 pass, so that hid nothing. |
 | `PlacementUnderCapTest` | Was wrong; stricter | It required that a silent shard's part be freed, which passed the cap. A removed one's must be. |
 | `DirectoryShareTest.aSchedulerThatIsRemoved...` | Other input; as strict for this release | Its origins claim seats. While all origins run 0.5.0, the share is still freed at once. |
 | `OverloadTest.theFirstSecondsOfASqueeze...` | Stricter | The old squeeze comes first, with its limit. While the added one fails, the mark cannot show that the first has been fixed. |
-| `StretchesTest.anEarlierTitleThatIsMisread...` | As strict | Its old input must now be read rightly, in a test of its own. |
+| `StretchesTest.anEarlierTitleThatIsMisread...` | As strict | Its old input must now be read rightly, in a test of its own. A stored wrong order gives the same misreading, with the same assertions. |
 | `ThinLineTest` | As strict | Only boxes' bytes come in smaller pieces, and its earlier tests have no box. |
+| `RolesTest.aBoxWithoutSlots...` | **Weaker; put back** | Its 0 is right, since no player got the bytes, but would also hold if nothing were counted. And the library now counts by code of its own, which no test saw. `whatAPlayerAndAnApplicationGot...` demands exact counts of both, at the box and the scheduler. It was run. |
+| `RerunTest.theNextEventGoesOnAir`, two of `HandoverTest`, one of `ChannelPlayerTest` | Other input; as strict | Their next encoder now makes a segment. One that stands still must wait, in `norIsAnotherEncoderThatDiedWithoutAnEnd`. |
+| `LostDiskTest.threeEmptyDisksNeverFoundANewGroup` | Stricter | `recover` must now be refused, and all three must still wait. |

@@ -25,3 +25,5 @@ That tester showed the age lost where a delta led to the whole index; `IndexNews
 Now the page is loaded beforehand, and tunes in once the publisher is on air. It played 0 s of 15, and its control held, in one run each.
 
 The fix has `ChannelPlayerTest.aHomesFirstPlayerGetsTheDeepWindow...` and `OpenTitleTest`.
+Those and `ShownMpdTest`'s failed when the old faults were planted: an age that `Standstill` ignores, one lost at a delta or overwritten by the whole index's, and a delay that does not grow.
+They get the age from a stand-in, so no test saw it come from a scheduler. `SignsTest.aHomeThatTunesInLearns...` and `RolesTest.aBoxKnowsHowOld...` now do, and fail if `Asker` or `LocalFirst` drops it.

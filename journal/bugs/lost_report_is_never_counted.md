@@ -15,3 +15,7 @@ and that the JDK's client says the same of a missing route as of a closed port. 
 **Cost.** A scheduler keeps 16 bytes and a hash table's slack for each home that has played in the last hour, twice over at most.
 
 **Tests.** `PlayedTest`. Its expected failure asked the opposite of its other test, of one and the same paused scheduler. It now kills that scheduler, and is still expected to fail. `aReportCountsOnceWhetherItOrItsAnswerWasLost` shows the fix.
+
+**Planted faults.** That test failed with a late report taken as heard, and with a repeat counted again. `aRestartedScheduler...` failed without the check of the age, and `reportsWithoutANumberAllCount` with 0 taken for a number.
+Nothing asserted the repeat after a poll; `aLostReportIsRepeatedThough...` now does, and fails without it. That `HomeDirectory` calls for it is still untested.
+A plant of the undone try, which passed the bytes on after a `ConnectException`, failed no test. It may never have been reached.

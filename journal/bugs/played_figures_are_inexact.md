@@ -12,3 +12,4 @@ The answer's source header would not do: every range after the first says `cache
 **Cost.** The figures are a little lower than those of 0.5.0 for the same viewing.
 
 **Test.** `PilotTest.bytesThatNoPlayerGotDoNotCountAsPlayed`, which was expected to fail.
+`RolesTest.whatAPlayerAndAnApplicationGot...` follows exact counts to the scheduler. It failed with the gateway's count taken out, and with the library's.

@@ -15,3 +15,4 @@
 **Cost.** A few comparisons for each datagram. A lie that is well formed is still believed.
 
 **Tests.** `NonsenseTest.aHomeRunsOnAfterAFaultyServersMalformedAnswer`, which was expected to fail, and `everyCoreSurvivesAFaultyServersNonsense`, which hung without the second fix. The ledger's answers are checked too, but that property has no ledger.
+`ShapesTest` has those. It failed without the call of `Shapes`, and with a list of verdicts that may be cut short.

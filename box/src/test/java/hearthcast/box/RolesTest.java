@@ -8,13 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import hearthcast.BadInput;
 import hearthcast.box.gateway.GatewaySettings;
 import hearthcast.client.Fetched;
-import hearthcast.client.directory.Played;
-import hearthcast.server.publish.ClusterDestination;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -22,6 +15,7 @@ import hearthcast.client.ViewerClient;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
+import hearthcast.client.directory.Played;
 import hearthcast.client.example.SaveTrack;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
@@ -31,6 +25,9 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.server.control.ControlClient;
+import hearthcast.server.publish.ClusterDestination;
+import hearthcast.server.publish.Edition;
+import hearthcast.server.publish.EditionUpload;
 import hearthcast.server.scheduler.Neighbourhood;
 import hearthcast.server.scheduler.SchedulerClient;
 import hearthcast.server.scheduler.Wiring;
@@ -44,6 +41,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -340,7 +340,8 @@ class RolesTest {
         try (Resources resources = new Resources();
                 HttpClient player = HttpClient.newHttpClient()) {
             Neighbourhood quiet = resources.add(new Neighbourhood(own.resolve("cluster"), Wiring.DIRECT));
-            var destination = resources.add(new ClusterDestination(quiet.dir(), quiet.cluster().control()));
+            var destination = resources.add(
+                    new ClusterDestination(quiet.dir(), quiet.cluster().control()));
             new EditionUpload(destination, (_, _) -> {}).publish(new Edition(playlist), "show");
             long clip = SegmentKey.of(quiet.publish("clip", 1, false), 0, 0);
             BoxProcess box = resources.add(BoxProcess.start(new BoxSettings(
@@ -351,13 +352,18 @@ class RolesTest {
                     new GatewaySettings(Addresses.toSocket(Addresses.LOOPBACK), List.of(), List.of()),
                     Addresses.toSocket(Addresses.LOOPBACK),
                     new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED))));
-            HttpRequest segment = HttpRequest.newBuilder(URI.create(box.info().gateway() + "/show/0.ts")).build();
+            HttpRequest segment = HttpRequest.newBuilder(URI.create(box.info().gateway() + "/show/0.ts"))
+                    .build();
 
-            eventually("it plays", () -> player.send(segment, BodyHandlers.discarding()).statusCode() == 200);
+            eventually(
+                    "it plays",
+                    () -> player.send(segment, BodyHandlers.discarding()).statusCode() == 200);
             awaitPlayable(resources.add(ViewerClient.connect(quiet.dir().joinFile(), own.resolve("app"), null)), clip);
 
             assertThat(metrics(box)).contains("hearthcast_viewer_bytes_total{source=\"central\"} 150000.0");
-            eventually("both have reported", () -> quiet.status(quiet.scheduler()).sum(Played.BYTES, "central") == 350_000);
+            eventually(
+                    "both have reported",
+                    () -> quiet.status(quiet.scheduler()).sum(Played.BYTES, "central") == 350_000);
         }
     }
 
@@ -367,7 +373,8 @@ class RolesTest {
         try (BoxProcess box = BoxProcess.start(settings(folder.resolve("latecomer"), 0, 0))) {
             awaitPlayable(box.fetcher(), newest);
 
-            eventually("it has an age", () -> box.fetcher().newestFor(newest).get().isPositive());
+            eventually(
+                    "it has an age", () -> box.fetcher().newestFor(newest).get().isPositive());
             assertThat(box.fetcher().newestFor(newest - 1).get()).isZero();
         }
     }
