@@ -9,3 +9,6 @@
 **Fix.** Its history is also checked when `--accept-replays` makes the write-off final. Checking it on every run would have stopped `close` after the operator had accepted the loss.
 
 **Test.** `LedgerRestoreTest.norIsItWhenTheLastCloseIsFoundLateAndLacksAPeriodOfTheBackup`, seen to fail first.
+
+**Cost.** An operator who has already accepted the loss must say so again beside `--accept-replays`, since the ledger does not remember that word. The full checks showed this in
+`twoHistoriesThatEachClosedAPeriodGoOnWithBothWords`, and that the refusal named a command without `--accept-replays`, which led back to the same place. It now names both, and that test asks for it.

@@ -178,8 +178,9 @@ class LiveTest {
         encode("a", 0);
         rewrite(Files.readString(folder.resolve("live.m3u8")) + "#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n");
 
-        assertThat(stream.poll(cluster, nowMs)).isTrue();
-        assertThat(stream.poll(cluster, nowMs + 1000)).isTrue();
+        for (int second = 0; second < 14; second++) {
+            assertThat(stream.poll(cluster, nowMs + 1000L * second)).isTrue();
+        }
         assertThat(stream.poll(cluster, nowMs + 15_000)).isFalse();
         assertThat(notices).last().asString().contains("without its last segments");
     }

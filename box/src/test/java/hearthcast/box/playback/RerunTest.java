@@ -253,6 +253,45 @@ class RerunTest extends ChannelStage {
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
     }
 
+    @Test
+    void norDoesItWhileTheEncodersLastSegmentsCannotBeRead() throws Exception {
+        encoder.window = 100;
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", false);
+        for (int segment = 1; segment < 8; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            Files.deleteIfExists(encoder.folder.resolve("900-2.m4s"));
+            pass(ScriptedEncoder.SEGMENT_MS);
+        }
+        encoder.end(HIGH, LOW);
+        pass(UNTIL_ENDED_MS);
+        encoder.write("900-2.m4s", "late");
+        Files.delete(encoder.folder.resolve("900-7.m4s"));
+
+        start(encoder, "top.m3u8", false);
+
+        assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("cannot be read");
+        assertThat(cluster.current("tv").id()).isZero();
+    }
+
+    @Test
+    void aPublisherThatWasPausedDoesNotGiveUpASegmentThatItHasHardlyWaitedFor() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", false);
+        pass(STEP_MS);
+        encoder.segment(1, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        Files.delete(encoder.folder.resolve("900-1.m4s"));
+        pass(5 * STEP_MS);
+
+        nowMs += UNTIL_ENDED_MS;
+        pass(STEP_MS);
+        encoder.write("900-1.m4s", "a 900 1");
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(text("900.m3u8")).contains("900-1.m4s", "ENDLIST");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRerunThatCouldFillAGapCostsNothingIfItFails(boolean isKilled) throws Exception {

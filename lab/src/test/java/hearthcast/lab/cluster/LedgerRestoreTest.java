@@ -288,7 +288,9 @@ class LedgerRestoreTest extends LedgerStories {
         assertThat(refusal("reconcile", "--paid", "there")).contains("--accept-loss");
         ledger("reconcile", "--paid", "there", "--accept-loss");
         assertThat(refusal("close", "next")).contains("--accept-replays");
-        ledger("reconcile", "--paid", "there", "--accept-replays");
+        assertThat(refusal("reconcile", "--paid", "there", "--accept-replays"))
+                .contains("--paid there --accept-replays --accept-loss`");
+        ledger("reconcile", "--paid", "there", "--accept-replays", "--accept-loss");
         ledger("close", "next");
         assertThat(ledger("export", "--period", "next")).containsExactly(HEADER);
     }

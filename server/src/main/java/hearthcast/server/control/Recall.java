@@ -106,7 +106,7 @@ final class Recall implements AutoCloseable {
             heard = newest.version();
             // The servers may follow the restore of an older backup. This one then counts as a late server would.
             settings = newest.settings().hasNotHeard(ours.settings(), ours.version())
-                    ? Gaps.merged(newest.settings(), ours.settings(), ours.version(), heard + 1)
+                    ? Gaps.mergedWithBackup(newest.settings(), ours.settings(), ours.version(), heard + 1)
                     : newest.settings();
         }
         for (Map.Entry<Server, ServerStatus> answer : survey.answers().entrySet()) {

@@ -169,6 +169,7 @@ public final class Reconciliation {
         if (hasEvidence && writesOff && !word.acceptsLoss() && !latest.continues(group, ours)) {
             throw new BadInput("ledger group " + group + " was restored from a backup that " + otherHistory(latest)
                     + ": `hearthcast ledger reconcile --paid " + proven.getLast()
+                    + (word.acceptsReplays() ? " --accept-replays" : "")
                     + " --accept-loss` goes on from that close, and gives up what only the backup held");
         }
         List<String> said = adopts ? unproven : news;

@@ -81,6 +81,10 @@ final class LiveStart {
         last.meet(stream.dropTaken());
         if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
             finishesEvent = last.isOfSameEvent();
+            if (!finishesEvent && stream.source().hasUntaken()) {
+                throw new IOException("the encoder's last segments cannot be read, so it may have the event that "
+                        + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
+            }
             repeats = finishesEvent && last.hasEnded();
             isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination);
             if (repeats && !isLacking && stream.isEnding(nowMs) && last.differsEarlier()) {

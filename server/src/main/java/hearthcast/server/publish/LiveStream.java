@@ -44,6 +44,9 @@ public final class LiveStream {
     /** How long renditions that have not appeared are waited for, before players are offered the others. */
     private static final long LADDER_PATIENCE_MS = 20_000;
 
+    /** Of a longer time between two looks at the source, the rest was spent paused or waiting for the origins. */
+    private static final long LONGEST_TRY_MS = 3_000;
+
     private static final long TRIM_EVERY_MS = 30_000;
 
     /** A programme's id is below this, so that any reader of JSON holds it exactly. */
@@ -78,8 +81,10 @@ public final class LiveStream {
     private long changedAtMs;
     private long movedAtMs = Long.MIN_VALUE;
 
-    /** Since when a listed segment has been left untaken, with no other read or taken. */
-    private long stuckSinceMs = Long.MAX_VALUE;
+    /** For how long it has tried to take a listed segment, with no other read or taken. */
+    private long stuckMs;
+
+    private long refreshedAtMs;
 
     private long sentAtMs;
     private long trimmedAtMs;
@@ -144,7 +149,9 @@ public final class LiveStream {
         changedAtMs = changed ? nowMs : changedAtMs;
         boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
         movedAtMs = hasMoved ? nowMs : movedAtMs;
-        stuckSinceMs = hasMoved || !source.hasUntaken() ? Long.MAX_VALUE : Math.min(stuckSinceMs, nowMs);
+        boolean isStuck = !hasMoved && source.hasUntaken();
+        stuckMs = isStuck ? stuckMs + Math.min(nowMs - refreshedAtMs, LONGEST_TRY_MS) : 0;
+        refreshedAtMs = nowMs;
         if (!source.isReady(true)) {
             return false;
         }
@@ -204,6 +211,8 @@ public final class LiveStream {
         List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
         Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
         listing = new LiveListing(title, env.background(), live.notices);
+        // Until now nothing could be sent, and so no more than a batch could be taken.
+        stuckMs = 0;
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         sentAtMs = nowMs;
@@ -350,7 +359,7 @@ public final class LiveStream {
         long usualMs = BREAK_MS + 2L * source.segmentMs();
         return source.hasEnded()
                 && nowMs - changedAtMs >= (endAfterMs == USUAL_END ? usualMs : endAfterMs)
-                && (!source.hasUntaken() || stuckSinceMs <= nowMs - usualMs);
+                && (!source.hasUntaken() || stuckMs >= usualMs);
     }
 
     /** Publishes whatever is new, and tells whether the stream goes on. After a failure, the next call takes up where it left off. */

@@ -815,6 +815,46 @@ class RecallTest {
     }
 
     @Test
+    void aNewerBackupBringsNoKeyBackThatWasReplacedAsStolenAfterTheRestoreOfAnOlder() throws Exception {
+        long banned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("banned"))
+                .id();
+        ControlBackup.save(control, backup);
+        control.revoke(banned);
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            control.prepareEpoch();
+            control.useEpoch(epoch, 0);
+        }
+        Path newer = temp.resolve("newer");
+        ControlBackup.save(control, newer);
+        restoreAmongEmptyServersBut(List.of());
+        rotate(1);
+        inForce(control.retireEpochs(true));
+        AdmissionKeys keys = control.listing().settings().keys();
+
+        cluster.restoreControl(newer);
+
+        assertThat(control.listing().settings().keys()).isEqualTo(keys.withRevoked(Set.of(banned)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the revocations of both sides are kept", withExceptions = AssertionError.class)
+    void norARevocationThatWasUndoneMeanwhile() throws Exception {
+        long home = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("home"))
+                .id();
+        control.revoke(home);
+        ControlBackup.save(control, backup);
+        control.leaveOut(7);
+        Path newer = temp.resolve("newer");
+        ControlBackup.save(control, newer);
+        restoreAmongEmptyServersBut(List.of());
+        inForce(control.reinstate(home));
+
+        cluster.restoreControl(newer);
+
+        assertThat(control.listing().settings().keys().revoked()).isEmpty();
+    }
+
+    @Test
     void aNewerBackupIsInForceAfterTheRestoreOfAnOlderBesideWhatWasSetMeanwhile() throws Exception {
         long banned = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("banned"))
                 .id();
