@@ -36,6 +36,19 @@ At cd7018c0, with [recent starts](recent-starts.md), in the same way:
 
 That adds nothing visible to the cost above. All three runs of the new build resent batches, against one of the old.
 
+At 4251cdaa. No later change touches the ledger's path.
+
+| Run | Receipts per CPU-second | p50, ms | p99, ms | Max, ms | Batches resent | Restart, s | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before 1, not held | 269,902 | 15.2 | 142.7 | 174 | 0 | 11.1 | 19.6 |
+| After 1, not held | 272,148 | 24.6 | 145.2 | 1,035 | 3,027 | 13.3 | 37.1 |
+| Before 2, not held | 242,752 | 116.5 | 4,587.5 | 8,864 | 2,872,335 | 19.4 | 133.1 |
+| After 2, not held | 273,071 | 39.7 | 458.2 | 1,059 | 4,406 | 14.0 | 91.0 |
+| Before 3 | 284,077 | 14.0 | 47.6 | 1,030 | 1,141 | 13.8 | 7.9 |
+| After 3 | 273,632 | 22.6 | 83.1 | 1,032 | 1,958 | 12.8 | 12.6 |
+
+No balance was wrong. The host disturbed the first two pairs. In the third, the median commit takes 9 ms longer, and a CPU-second credits 4% fewer receipts.
+
 ## Placement
 
 *After* is dfe245cc, whose answers name their origin's address. For these runs the bench's asks were padded by `Sizes.LAYOUT_BYTES`, as a home's are.
@@ -81,6 +94,19 @@ At ccaf7ef0:
 
 No grant was wrong, and no difference shows beyond the spread.
 
+At 5173035f:
+
+| Run | Decisions per CPU-second | Decisions a second | Wait, s |
+|---|--:|--:|--:|
+| Before 1 | 37,132 | 66,541 | 7.6 |
+| After 1 | 41,099 | 66,376 | 0.6 |
+| Before 2 | 40,879 | 64,999 | 1.9 |
+| After 2 | 40,402 | 65,047 | 6.6 |
+| Before 3 | 37,298 | 61,729 | 3.3 |
+| After 3 | 48,094 | 69,112 | 0.8 |
+
+No grant was wrong, and no cost shows.
+
 ## Origin
 
 *After* is cd7018c0.
@@ -114,3 +140,15 @@ The pacer later came to read an unslewed clock through a foreign call. Here *bef
 No cost shows.
 
 Live ingest and the gateway have not been timed.
+
+## Storms
+
+Simulated with `--seed 7301`, which no run had used. *After* is 019955a7, which lacks [one later change](bugs/drained_anchor_loses_root.md) to the scheduler. Every run kept the five promises.
+
+| Before / after | Refused per 100,000 | Downgraded | Median start, ms | Central bytes, % |
+|---|--:|--:|--:|--:|
+| double-storm | 0.9 / 1.5 | 10,865 / 10,905 | 862 / 877 | 0.56 / 0.56 |
+| perfect-storm | 11.3 / 11.0 | 2,484 / 2,411 | 707 / 705 | 0.47 / 0.47 |
+| town-blackout | 0 / 0 | 9,281 / 9,441 | 705 / 717 | 0.74 / 0.73 |
+
+One seed cannot tell these differences from chance. Three of the six runs of double-storm, one before and two after, were stopped by a time limit on a disturbed host.

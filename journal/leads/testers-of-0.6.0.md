@@ -12,6 +12,11 @@ None of these was shown to repeat, unless it says so. Those that were settled ha
 | Recordings | A remake or a rerun may never see the end, if a dead playlist's numbers are higher than the ended rung's (`LiveHls.diedBefore`). A source that is away for 15 s after the end leaves an unread past as gaps, until a rerun. | Reading |
 | Publisher | A rendition that has never had a segment takes a new track at each takeover, of 253 | One test, with 249 of them |
 | Players | Video.js stalled when its box died, despite a fallback. It was not compared with two web servers. | Four runs |
+| Restores | With two restores and two late servers, `Losses.itemised` may drop a revocation that only the first brought. With two gaps, a late server's own `revoke --undo` is lost. | Reading |
+| Sources | A spoiled connection uses up a read's one retry | Reading |
+| Library | A short deadline may get `NOT_PUBLISHED` for a segment that `liveEdge` has named | Reading; three records had none |
+| Records | At loads over 300, gateways were silent for 7.2 and 7.7 s, and a home that had just started got one `NO_SCHEDULER` | One run each |
+| Boxes | A box can report good health a moment before it has written `box.json` | One run, which it stopped; not traced |
 
 ## Settled without a fix
 
