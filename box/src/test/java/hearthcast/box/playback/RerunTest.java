@@ -275,6 +275,23 @@ class RerunTest extends ChannelStage {
     }
 
     @Test
+    void aFinishedEventGoesOnAirThoughNoSegmentCouldBeReadAtFirst() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        Files.delete(encoder.folder.resolve("900-0.m4s"));
+        Files.delete(encoder.folder.resolve("300-0.m4s"));
+        LiveChannel channel = start(encoder, "top.m3u8", false);
+        pass(5 * STEP_MS);
+
+        encoder.write("900-0.m4s", "a 900 0");
+        encoder.write("300-0.m4s", "a 300 0");
+        pass(UNTIL_ENDED_MS);
+
+        assertThat(states).containsEntry(channel, State.ENDED);
+        assertThat(text("900.m3u8")).contains("900-0.m4s", "ENDLIST");
+    }
+
+    @Test
     void aPublisherThatWasPausedDoesNotGiveUpASegmentThatItHasHardlyWaitedFor() throws Exception {
         encoder.segment(0, HIGH, LOW);
         start(encoder, "top.m3u8", false);

@@ -117,7 +117,7 @@ final class LiveHls implements LiveManifest {
         List<LivePlaylist> fresh =
                 listed.stream().filter(one -> !one.hasSegments()).toList();
         boolean follows = fresh.size() < listed.size() && !hasTaken() && nowMs - openedMs < silenceMs();
-        return fresh.isEmpty() || isEnded()
+        return fresh.isEmpty() || isEnded() || standings().allMatch(Standing::isEnded)
                 ? List.of()
                 : fresh.stream()
                         .filter(one -> follows || one.standing().mayBeLeftOver())
