@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.Title;
 import hearthcast.server.origin.TermUnknown;
 import hearthcast.server.publish.Input;
 import hearthcast.server.publish.LiveChannel;
@@ -201,6 +202,22 @@ class StandbyTest extends ChannelStage {
         pass(STEP_MS);
 
         assertThat(states).containsEntry(first, State.STANDING_BY);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it lists its new programme whatever has the name by then",
+            withExceptions = AssertionError.class)
+    void aStandbyReplacesNoChannelThatStartedWhileItSentItsFirstWindow() throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        Title first = new LiveStream(encoder.folder.resolve("top.m3u8"), 0, notices::add).start(cluster, "tv", nowMs);
+        cluster.titles.remove("tv");
+        cluster.guard = _ -> cluster.list(first);
+
+        start(encoder, "top.m3u8", true);
+        pass(6_000);
+
+        assertThat(cluster.current("tv").programme()).isEqualTo(first.programme());
     }
 
     @Test
