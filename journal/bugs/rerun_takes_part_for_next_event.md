@@ -13,3 +13,6 @@ And a publisher that had been paused for 14 s gave up a last segment at its next
 `LiveTest.aLastSegmentThatNeverComesHoldsTheEndOnlyForAWhile` jumped 14 s between two polls, which is now a pause. It polls each second, and demands the end at the same time.
 
 **Cost.** Another finished event whose last segment is gone for good needs `unpublish` first. A source that hangs at each try gets five tries.
+
+**What that left** (`rerun_drops_unread_rung`). The same tester then showed on real processes that a top rung whose playlist cannot be read has nothing untaken, and so was dropped from the recording. Any file that cannot be read now stops the replacement.
+The first test has that case too, seen to fail first.

@@ -253,24 +253,25 @@ class RerunTest extends ChannelStage {
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("a 900 0");
     }
 
-    @Test
-    void norDoesItWhileTheEncodersLastSegmentsCannotBeRead() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"900-7.m4s", "900.m3u8"})
+    void norDoesItWhileTheEncodersLastSegmentsCannotBeRead(String missing) throws Exception {
         encoder.window = 100;
         encoder.segment(0, HIGH, LOW);
         start(encoder, "top.m3u8", false);
         for (int segment = 1; segment < 8; segment++) {
             encoder.segment(segment, HIGH, LOW);
-            Files.deleteIfExists(encoder.folder.resolve("900-2.m4s"));
+            Files.deleteIfExists(encoder.folder.resolve("300-2.m4s"));
             pass(ScriptedEncoder.SEGMENT_MS);
         }
         encoder.end(HIGH, LOW);
         pass(UNTIL_ENDED_MS);
-        encoder.write("900-2.m4s", "late");
-        Files.delete(encoder.folder.resolve("900-7.m4s"));
+        encoder.write("300-2.m4s", "late");
+        Files.delete(encoder.folder.resolve(missing));
 
         start(encoder, "top.m3u8", false);
 
-        assertThatThrownBy(() -> pass(UNTIL_ENDED_MS)).hasMessageContaining("cannot be read");
+        assertThatThrownBy(() -> pass(2 * UNTIL_ENDED_MS)).hasMessageContaining("cannot be read");
         assertThat(cluster.current("tv").id()).isZero();
     }
 

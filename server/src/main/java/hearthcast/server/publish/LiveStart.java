@@ -81,8 +81,9 @@ final class LiveStart {
         last.meet(stream.dropTaken());
         if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
             finishesEvent = last.isOfSameEvent();
-            if (!finishesEvent && stream.source().hasUntaken()) {
-                throw new IOException("the encoder's last segments cannot be read, so it may have the event that "
+            if (!finishesEvent
+                    && (stream.source().hasUntaken() || stream.source().problem() != null)) {
+                throw new IOException("some of the encoder's files cannot be read, so it may have the event that "
                         + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
             }
             repeats = finishesEvent && last.hasEnded();
