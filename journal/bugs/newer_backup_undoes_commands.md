@@ -13,3 +13,4 @@
 **Cost.** Homes of an epoch that only the backup has must then enrol again.
 
 **Left.** A `revoke --undo` on either side is lost, which errs towards shutting out. A fix needs a note for each home, kept after all servers have answered, and was not tried. `norARevocationThatWasUndoneMeanwhile` is expected to fail.
+The tester's script also showed a title that was unpublished in between coming back in the backup's later edition. That has no test here.

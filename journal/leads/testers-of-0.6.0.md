@@ -17,6 +17,8 @@ None of these was shown to repeat, unless it says so. Those that were settled ha
 | Library | A short deadline may get `NOT_PUBLISHED` for a segment that `liveEdge` has named | Reading; three records had none |
 | Records | At loads over 300, gateways were silent for 7.2 and 7.7 s, and a home that had just started got one `NO_SCHEDULER` | One run each |
 | Boxes | A box can report good health a moment before it has written `box.json` | One run, which it stopped; not traced |
+| Ledger | **All credit was lost** when `recover` was given beside a replica that had been started on `init`'s blank folder, with one disk empty and the survivor paused. That folder counts as data. The manual forbids using it again. | Seen once |
+| Publisher | A finished ladder kept three gaps after its source had failed for 1 s. With both origins down and schedulers restarted, two segments got 503. | One run each |
 
 ## Settled without a fix
 
