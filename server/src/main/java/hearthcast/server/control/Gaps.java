@@ -5,6 +5,7 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.Gap;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
+import hearthcast.protocol.auth.Key;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +21,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** How settings come through a {@link Gap}. It goes by their JSON, so that a new setting needs no rule here. */
 final class Gaps {
     static final long NEVER = Long.MAX_VALUE;
-
-    /** Among a gap's changes, though it is only a part of a setting. */
-    private static final String EPOCH = "epoch";
 
     private Gaps() {}
 
@@ -66,12 +64,6 @@ final class Gaps {
         changed.addAll(now.propertyNames());
         changed.removeIf(name -> Objects.equals(choice(was, name), choice(now, name)));
         changed.addAll(others);
-        AdmissionKeys keys = before.keys();
-        AdmissionKeys spared = Retirement.afterTheft(keys);
-        if (keys.epoch() != after.keys().epoch()
-                || (!keys.equals(spared) && after.keys().equals(spared))) {
-            changed.add(EPOCH);
-        }
         return after.withGaps(each(
                 after.gaps(),
                 gap -> gap.with(
@@ -110,19 +102,22 @@ final class Gaps {
                         .toList());
     }
 
-    /** The same for a backup that is newer than the one which our settings come from. Keys that were changed since stay. */
+    /** The same for a backup that is newer than the one which our settings come from. A key that it never had stays. */
     static ServerSettings mergedWithBackup(ServerSettings ours, ServerSettings backup, long itsVersion, long version) {
         ServerSettings merged = merged(ours, backup, itsVersion, version);
         AdmissionKeys own = ours.keys();
-        return ours.gapsSince(backup).stream().anyMatch(gap -> gap.changed().contains(EPOCH))
-                ? merged.with(new AdmissionKeys(
+        Key current = own.masters().get(own.epoch());
+        boolean isKnown = backup.keys().masters().containsValue(current)
+                || backup.keys().retired().stream().anyMatch(key -> key.master().equals(current));
+        return isKnown
+                ? merged
+                : merged.with(new AdmissionKeys(
                         own.masters(),
                         own.epoch(),
                         own.changeOverS(),
                         merged.keys().revoked(),
                         merged.keys().enrolmentTokenHash(),
-                        own.retired()))
-                : merged;
+                        own.retired()));
     }
 
     /** Of the cap and the keys, only the part that {@link #merged} has to choose. */
