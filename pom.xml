@@ -16,8 +16,10 @@
     <module>daemon</module>
     <module>raft</module>
     <module>server</module>
+    <module>publisher</module>
     <module>box</module>
     <module>lab</module>
+    <module>app</module>
   </modules>
 
   <properties>

@@ -40,8 +40,15 @@
     <!-- Tests play what the real publisher stores. -->
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-server</artifactId>
+      <artifactId>hearthcast-publisher</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-publisher</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -8,7 +8,7 @@
     <version>0.6.0</version>
   </parent>
   <artifactId>hearthcast-server</artifactId>
-  <description>Scheduler, origin, ledger and control processes, publishing and the dashboard.</description>
+  <description>Scheduler, origin, ledger and control processes, and the dashboard.</description>
 
   <dependencies>
     <dependency>

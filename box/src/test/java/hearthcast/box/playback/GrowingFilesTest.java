@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.Input.Keys;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Input.Keys;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

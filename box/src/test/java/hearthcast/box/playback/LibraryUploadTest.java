@@ -2,10 +2,10 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.cli.LibraryUpload;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
-import hearthcast.server.publish.Stamps;
+import hearthcast.publisher.Edition;
+import hearthcast.publisher.EditionUpload;
+import hearthcast.publisher.LibraryUpload;
+import hearthcast.publisher.Stamps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

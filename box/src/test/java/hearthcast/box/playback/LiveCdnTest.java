@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.hls.Piece;
+import hearthcast.publisher.Input;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Input;
 import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.Input;
+import hearthcast.publisher.LiveChannel;
+import hearthcast.publisher.LiveChannel.State;
+import hearthcast.publisher.LiveEnv;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;

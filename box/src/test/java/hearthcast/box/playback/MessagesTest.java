@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.publisher.Edition;
+import hearthcast.publisher.Input;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.Input;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

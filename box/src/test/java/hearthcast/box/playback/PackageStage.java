@@ -1,9 +1,9 @@
 package hearthcast.box.playback;
 
 import hearthcast.core.catalog.Title;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
-import hearthcast.server.publish.Input;
+import hearthcast.publisher.Edition;
+import hearthcast.publisher.EditionUpload;
+import hearthcast.publisher.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;
