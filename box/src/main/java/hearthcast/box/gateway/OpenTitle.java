@@ -163,6 +163,21 @@ final class OpenTitle {
         }
     }
 
+    /** Fails unless a name that the index lacks is known not to exist. */
+    void requireAllNames() throws Unavailable {
+        requireNewest();
+        if (title.live() && !hasEnded()) {
+            news.requireCertainty();
+        }
+    }
+
+    /** Fails once the channel has been {@linkplain #isHiddenFrom hidden} for longer than anybody waits. */
+    void requireRecentWord(Caller caller) throws Unavailable {
+        if (isHiddenFrom(caller)) {
+            news.requireRecentWord();
+        }
+    }
+
     /**
      * Fails once a newer index has long been missing, unless this player is rewound, or one in its home is playing so. Nor
      * does it if the origins went soon after this one, since players wait out an outage on it.

@@ -144,7 +144,7 @@ final class OpenTitles {
                 || (later == null && request.isFfmpeg() && contents.isPastEnd(target.path()))) {
             return new Found.NoContent();
         }
-        opened.requireNewest();
+        opened.requireAllNames();
         return new Found.Nothing("the title has no such file");
     }
 

@@ -111,10 +111,12 @@ final class Responder {
         starts.onRequest(title, target);
         try {
             Found found = streams.find(title, request, fallback != null);
-            if (elsewhere != null
-                    && found instanceof Found.Text
-                    && titles.open(title).isHiddenFrom(Caller.of(request))) {
-                throw new CutOffException();
+            if (found instanceof Found.Text) {
+                OpenTitle opened = titles.open(title);
+                if (elsewhere != null && opened.isHiddenFrom(Caller.of(request))) {
+                    throw new CutOffException();
+                }
+                opened.requireRecentWord(Caller.of(request));
             }
             if (isRecalled && found instanceof Found.Nothing) {
                 reloaders.onGone(asked);

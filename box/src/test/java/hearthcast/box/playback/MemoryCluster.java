@@ -71,6 +71,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     public volatile Refusal refusal = Refusal.NO_CAPACITY;
     public volatile boolean areKeepersOutOfReach;
+    public volatile Refusal whyOutOfReach = Refusal.UNAVAILABLE;
     public volatile Duration needs = Duration.ZERO;
     public volatile int rungsDown;
     public volatile int retryAfterMs = 500;
@@ -396,7 +397,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
         return areKeepersOutOfReach
-                ? CompletableFuture.failedFuture(new RefusedException(Refusal.UNAVAILABLE, 0))
+                ? CompletableFuture.failedFuture(new RefusedException(whyOutOfReach, 0))
                 : SegmentFetcher.super.fetchNewest(from, deadline);
     }
 
