@@ -202,6 +202,12 @@ final class Supervisor {
             OptionalInt source = OptionalInt.empty();
             while (true) {
                 Optional<TermIndex> floor = asking.floor();
+                // Before it takes a later term, after which nothing else would show the loss.
+                if (own.isUnused() && !own.lost() && asking.isLost()) {
+                    LOG.warn("{}: {} is as it was founded; refilling it from the others", config.name(), dir.root());
+                    dir.markLost();
+                    own = inspect();
+                }
                 if (floor.isPresent() && !own.hasSnapshot()) {
                     source = asking.snapshotSource();
                 }
