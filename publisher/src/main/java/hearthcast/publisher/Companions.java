@@ -20,15 +20,15 @@ final class Companions {
     /** By path. {@code known} are the manifests that the title has already. */
     static Map<String, Presentation> of(PackageFiles files, Set<String> known, Predicate<Reference> held) {
         Path folder = files.folder();
-        boolean hasDash = known.stream().anyMatch(Library::isMpdName);
+        boolean hasDash = known.stream().anyMatch(ManifestFiles::isMpdName);
         Map<String, Presentation> found = new LinkedHashMap<>();
         if (folder == null || files.tops().size() > 1) {
             return found;
         }
-        for (Path manifest : Files.isReadable(folder) ? Library.manifestsIn(folder) : List.<Path>of()) {
+        for (Path manifest : Files.isReadable(folder) ? ManifestFiles.manifestsIn(folder) : List.<Path>of()) {
             String path = String.valueOf(manifest.getFileName());
             try {
-                if (Library.isMpdName(path) != hasDash && !known.contains(path)) {
+                if (ManifestFiles.isMpdName(path) != hasDash && !known.contains(path)) {
                     Presentation read = Presentation.read(files, Reference.whole(Kind.PLAYLIST, path, null, ""));
                     if (isHeld(read, held)) {
                         found.put(path, read);

@@ -198,4 +198,13 @@ public interface Destination {
 
     /** Deletes what was stored for a title that will never be committed. */
     void discard(int title) throws IOException;
+
+    /** The same after a failure, to which it adds its own. */
+    default void discard(int title, Exception cause) {
+        try {
+            discard(title);
+        } catch (IOException also) {
+            cause.addSuppressed(also);
+        }
+    }
 }

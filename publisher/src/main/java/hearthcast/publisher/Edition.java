@@ -50,36 +50,9 @@ import org.jspecify.annotations.Nullable;
  * asset track, so that the gateway can answer for any range of any file.
  */
 public final class Edition {
-    /** The pace that the catalogue states for tracks that have no timing of their own. */
-    static final int NOMINAL_SEGMENT_MS = 4000;
-
-    /** Small enough for one home to deliver within a lease. */
-    static final int FILLER_BYTES = 2 << 20;
 
     private static final int REQUESTS_AT_ONCE = 16;
     private static final long COARSEST_CLOCK_MS = 2000;
-
-    /**
-     * One segment to send. Its content is read only when asked for.
-     *
-     * @param place null unless it is media that was fetched over HTTP
-     */
-    record Part(
-            int track,
-            int sequence,
-            int length,
-            Supplier<byte[]> content,
-            @Nullable Supplier<Location> place) {
-        Part(int track, int sequence, byte[] content) {
-            this(track, sequence, content.length, () -> content, null);
-        }
-
-        /** As it was last read, since a URL may be renewed. */
-        @Nullable
-        Location location() {
-            return place == null ? null : place.get();
-        }
-    }
 
     private final PackageFiles source;
     private final SourceAccess access;
@@ -89,7 +62,7 @@ public final class Edition {
     private final Map<String, FirstLook> files = new LinkedHashMap<>();
     private final Map<String, NavigableMap<Long, Piece>> pieces = new HashMap<>();
     private final Map<String, byte[]> keys = new HashMap<>();
-    private final List<Part> parts = new ArrayList<>();
+    private final List<EditionPart> parts = new ArrayList<>();
 
     /** By path and then by their place among the parts, a file's contents as the source now gives them. */
     private final Map<String, Map<Integer, Supplier<byte[]>>> afresh = new HashMap<>();
@@ -173,7 +146,7 @@ public final class Edition {
 
     /** Null unless some of it is fetched over HTTP. */
     public @Nullable SourceAccess access() {
-        return parts.stream().anyMatch(part -> part.place != null) ? source.access() : null;
+        return parts.stream().anyMatch(part -> part.place() != null) ? source.access() : null;
     }
 
     /**
@@ -188,8 +161,8 @@ public final class Edition {
         }
         StringBuilder all = new StringBuilder(Json.MAPPER.writeValueAsString(access));
         parts.stream()
-                .filter(part -> part.track == TrackLayout.INDEX_TRACK || part.track == TrackLayout.KEY_TRACK)
-                .forEach(part -> all.append(Sha256.hex(part.content.get())));
+                .filter(part -> part.track() == TrackLayout.INDEX_TRACK || part.track() == TrackLayout.KEY_TRACK)
+                .forEach(part -> all.append(Sha256.hex(part.content().get())));
         files.values().forEach(file -> all.append(source.stamp(file.reference, file.stat)));
         return Sha256.ofToken(all.toString());
     }
@@ -199,7 +172,7 @@ public final class Edition {
         return parts.size();
     }
 
-    List<Part> parts() {
+    List<EditionPart> parts() {
         return parts;
     }
 
@@ -222,40 +195,21 @@ public final class Edition {
     List<Track> tracks() {
         Ladder ladder = new Ladder(grades);
         List<Track> tracks = new ArrayList<>();
-        tracks.add(track(TrackLayout.INDEX_TRACK, NOMINAL_SEGMENT_MS, Track.NONE));
-        tracks.add(track(TrackLayout.ASSET_TRACK, NOMINAL_SEGMENT_MS, Track.NONE));
+        tracks.add(track(TrackLayout.INDEX_TRACK, TrackSizes.NOMINAL_SEGMENT_MS, Track.NONE));
+        tracks.add(track(TrackLayout.ASSET_TRACK, TrackSizes.NOMINAL_SEGMENT_MS, Track.NONE));
         for (List<Segment> listed : media) {
             int track = tracks.size();
             int lower = ladder.lower(
                     track,
                     other -> numbered.containsAll(List.of(track, other))
                             && Ladder.isAligned(listed, media.get(other - TrackLayout.FIRST_MEDIA_TRACK)));
-            tracks.add(track(track, meanSegmentMs(listed), lower));
+            tracks.add(track(track, TrackSizes.meanSegmentMs(listed), lower));
         }
         return tracks;
     }
 
-    static int meanSegmentMs(List<Segment> listed) {
-        double mean = listed.stream().mapToInt(Segment::durationMs).average().orElse(NOMINAL_SEGMENT_MS);
-        return (int) Math.max(1, Math.round(mean));
-    }
-
-    static Track track(long meanBytes, int largestBytes, int segmentMs, int segments, int lower) {
-        int size = Math.clamp(meanBytes, 1, TrackLayout.MAX_PIECE_BYTES);
-        return new Track(Math.max(1, size * Byte.SIZE / segmentMs), size, segmentMs, segments, lower, largestBytes);
-    }
-
-    static void checkTracks(String where, int mediaTracks) {
-        if (mediaTracks > TrackLayout.MAX_MEDIA_TRACKS) {
-            throw PackageFiles.bad(
-                    where,
-                    "a title has at most " + TrackLayout.MAX_MEDIA_TRACKS + " media playlists or representations",
-                    null);
-        }
-    }
-
     private Track track(int track, int segmentMs, int lower) {
-        return track(
+        return TrackSizes.track(
                 bytes[track] / Math.max(1, segments[track]), largestBytes[track], segmentMs, segments[track], lower);
     }
 
@@ -387,7 +341,7 @@ public final class Edition {
             int track = TrackLayout.FIRST_MEDIA_TRACK + media.size();
             media.add(listed);
             renditions.add(rendition);
-            checkTracks(entry(), media.size());
+            TrackSizes.checkTracks(entry(), media.size());
             boolean inStep = true;
             for (Segment segment : listed) {
                 int before = segments[track];
@@ -485,7 +439,7 @@ public final class Edition {
     }
 
     private void cut(Reference file, long from, long to, int track, boolean split) {
-        long step = split ? FILLER_BYTES : to - from;
+        long step = split ? TrackSizes.FILLER_BYTES : to - from;
         for (long at = from; at < to; at += step) {
             Piece piece = new Piece(at, (int) Math.min(step, to - at), track, segments[track]);
             addPart(
@@ -592,7 +546,8 @@ public final class Edition {
 
     private int addPart(int track, int length, Supplier<byte[]> content, @Nullable Supplier<Location> location) {
         int place = parts.size();
-        parts.add(new Part(track, segments[track], length, () -> readings.checked(place, content.get()), location));
+        parts.add(new EditionPart(
+                track, segments[track], length, () -> readings.checked(place, content.get()), location));
         bytes[track] += length;
         largestBytes[track] = Math.max(largestBytes[track], length);
         return segments[track]++;

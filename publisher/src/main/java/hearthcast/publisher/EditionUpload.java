@@ -7,7 +7,6 @@ import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.publisher.Edition.Part;
 import hearthcast.server.origin.SourceLink;
 import hearthcast.server.origin.Stocktake;
 import hearthcast.server.source.SourceAccess;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,8 +47,6 @@ import org.jspecify.annotations.Nullable;
  * judged apart, since none repairs a draft. Every upload has an id of its own, even one that resumes another.
  */
 public final class EditionUpload {
-    private static final int BATCH_BYTES = 8 << 20;
-    private static final int BATCH_SEGMENTS = 256;
 
     /** The batches in flight have at most so many MiB between them, and each counts for two at least. */
     private static final int MIB_IN_FLIGHT = 48;
@@ -89,7 +85,7 @@ public final class EditionUpload {
 
     private interface BatchJob {
         /** False ends the pass. */
-        boolean run(List<Part> batch) throws IOException;
+        boolean run(List<EditionPart> batch) throws IOException;
     }
 
     private final Destination destination;
@@ -152,7 +148,7 @@ public final class EditionUpload {
             Set<Long> stock = outage == null && !destination.isInDoubt(id)
                     ? (oneCopy ? destination.stock(id) : destination.safeStock(id))
                     : Set.of();
-            return edition.parts().stream().allMatch(part -> stock.contains(key(id, part)));
+            return edition.parts().stream().allMatch(part -> stock.contains(EditionPart.key(id, part)));
         } catch (InterruptedIOException e) {
             throw e;
         } catch (IOException e) {
@@ -261,7 +257,7 @@ public final class EditionUpload {
             boolean isSame = agree(stock)
                     && lacking(id, stock::anyHolds).isEmpty()
                     && inParallel(edition.parts(), batch -> {
-                        SequencedMap<Long, byte[]> segments = read(id, batch);
+                        SequencedMap<Long, byte[]> segments = EditionPart.read(id, batch);
                         segments.computeIfPresent(indexKey, (_, own) -> keepsIndex ? index : own);
                         count(bytes(batch));
                         return agree(segments) && links.add(takeLinks(id, batch, segments));
@@ -285,7 +281,7 @@ public final class EditionUpload {
 
         /** The index names every file with its size. Whether the bytes are the same too shows as they are read. */
         private String fingerprint() {
-            Part index = edition.parts().stream()
+            EditionPart index = edition.parts().stream()
                     .filter(part -> part.track() == TrackLayout.INDEX_TRACK)
                     .findFirst()
                     .orElseThrow();
@@ -300,10 +296,10 @@ public final class EditionUpload {
                 }
             } catch (InterruptedIOException e) {
                 Thread.interrupted();
-                discard(destination, id, e);
+                destination.discard(id, e);
                 throw new InterruptedException();
             } catch (InterruptedException | BadInput e) {
-                discard(destination, id, e);
+                destination.discard(id, e);
                 throw e;
             }
         }
@@ -316,7 +312,7 @@ public final class EditionUpload {
                 if (!agree(stock)) {
                     return false;
                 }
-                List<Part> parts = lacking(id, stock::anyHolds);
+                List<EditionPart> parts = lacking(id, stock::anyHolds);
                 if (!parts.isEmpty()) {
                     if (passes++ == MOST_PASSES) {
                         throw new IOException("the origins keep losing segments of '" + name + "'");
@@ -327,7 +323,7 @@ public final class EditionUpload {
                     }
                     continue;
                 }
-                Map<String, List<Part>> behind = new TreeMap<>();
+                Map<String, List<EditionPart>> behind = new TreeMap<>();
                 stock.hashes().forEach((origin, held) -> behind.put(origin, lacking(id, held::containsKey)));
                 behind.values().removeIf(List::isEmpty);
                 Map<String, String> leftOut = new TreeMap<>();
@@ -345,7 +341,7 @@ public final class EditionUpload {
                             + " which sends only what is missing, or accept a single copy with --one-copy.");
                 }
                 boolean isSupplied = false;
-                for (Map.Entry<String, List<Part>> origin : behind.entrySet()) {
+                for (Map.Entry<String, List<EditionPart>> origin : behind.entrySet()) {
                     isSupplied |= inParallel(
                             origin.getValue(), batch -> supply(id, batch, origin.getKey(), isShort, failures));
                 }
@@ -368,8 +364,8 @@ public final class EditionUpload {
                     .collect(Collectors.joining("; ", "part of '" + name + "' is " + where + " (", ")"));
         }
 
-        private boolean sendBatch(int id, List<Part> batch) throws IOException {
-            SequencedMap<Long, byte[]> segments = read(id, batch);
+        private boolean sendBatch(int id, List<EditionPart> batch) throws IOException {
+            SequencedMap<Long, byte[]> segments = EditionPart.read(id, batch);
             if (!agree(segments)) {
                 return false;
             }
@@ -391,9 +387,10 @@ public final class EditionUpload {
         }
 
         /** False if the origin fails, and then {@code failures} says why. */
-        private boolean supply(int id, List<Part> batch, String origin, boolean isNeeded, Map<String, String> failures)
+        private boolean supply(
+                int id, List<EditionPart> batch, String origin, boolean isNeeded, Map<String, String> failures)
                 throws InterruptedIOException {
-            SequencedMap<Long, byte[]> segments = read(id, batch);
+            SequencedMap<Long, byte[]> segments = EditionPart.read(id, batch);
             if (!agree(segments)) {
                 throw changed();
             }
@@ -411,11 +408,11 @@ public final class EditionUpload {
         }
 
         /** Takes those that stay in place out of {@code segments}. */
-        private List<SourceLink> takeLinks(int id, List<Part> batch, Map<Long, byte[]> segments) {
+        private List<SourceLink> takeLinks(int id, List<EditionPart> batch, Map<Long, byte[]> segments) {
             Map<Long, Location> locations = new HashMap<>();
-            for (Part part : batch) {
+            for (EditionPart part : batch) {
                 if (access != null && part.location() != null) {
-                    locations.put(key(id, part), part.location());
+                    locations.put(EditionPart.key(id, part), part.location());
                 }
             }
             places.putAll(locations);
@@ -430,15 +427,18 @@ public final class EditionUpload {
 
         private Stocktake takeStock(int id) throws IOException {
             Stocktake stock = destination.hashes(
-                    edition.parts().stream().map(part -> key(id, part)).toList(), listener::onTrouble);
+                    edition.parts().stream()
+                            .map(part -> EditionPart.key(id, part))
+                            .toList(),
+                    listener::onTrouble);
             return access == null || !relinks
                     ? stock
                     : stock.narrowed(places.keySet(), destination.linked(id, places, access, listener::onTrouble));
         }
 
-        private List<Part> lacking(int id, LongPredicate isHeld) {
+        private List<EditionPart> lacking(int id, LongPredicate isHeld) {
             return edition.parts().stream()
-                    .filter(part -> !isHeld.test(key(id, part)))
+                    .filter(part -> !isHeld.test(EditionPart.key(id, part)))
                     .toList();
         }
 
@@ -466,8 +466,8 @@ public final class EditionUpload {
     }
 
     /** Stops at the first batch that fails or answers false. */
-    private boolean inParallel(List<Part> parts, BatchJob job) throws IOException, InterruptedException {
-        List<List<Part>> batches = batches(parts);
+    private boolean inParallel(List<EditionPart> parts, BatchJob job) throws IOException, InterruptedException {
+        List<List<EditionPart>> batches = EditionPart.batches(parts);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 ExecutorCompletionService<Boolean> done = new ExecutorCompletionService<>(threads);
@@ -486,7 +486,7 @@ public final class EditionUpload {
         }
     }
 
-    private boolean withRoom(List<Part> batch, BatchJob job) throws IOException, InterruptedException {
+    private boolean withRoom(List<EditionPart> batch, BatchJob job) throws IOException, InterruptedException {
         int mib = Math.clamp(bytes(batch) >> 20, 2, MIB_IN_FLIGHT);
         room.acquire(mib);
         try {
@@ -508,41 +508,7 @@ public final class EditionUpload {
         }
     }
 
-    private static long bytes(List<Part> parts) {
-        return parts.stream().mapToLong(Part::length).sum();
-    }
-
-    private static long key(int title, Part part) {
-        return SegmentKey.of(title, part.track(), part.sequence());
-    }
-
-    static void discard(Destination destination, int title, Exception cause) {
-        try {
-            destination.discard(title);
-        } catch (IOException also) {
-            cause.addSuppressed(also);
-        }
-    }
-
-    static SequencedMap<Long, byte[]> read(int title, List<Part> batch) {
-        SequencedMap<Long, byte[]> segments = new LinkedHashMap<>();
-        batch.forEach(part -> segments.put(key(title, part), part.content().get()));
-        return segments;
-    }
-
-    static List<List<Part>> batches(List<Part> parts) {
-        List<List<Part>> batches = new ArrayList<>();
-        long bytes = 0;
-        for (Part part : parts) {
-            if (batches.isEmpty()
-                    || bytes + part.length() > BATCH_BYTES
-                    || batches.getLast().size() == BATCH_SEGMENTS) {
-                batches.add(new ArrayList<>());
-                bytes = 0;
-            }
-            batches.getLast().add(part);
-            bytes += part.length();
-        }
-        return batches;
+    private static long bytes(List<EditionPart> parts) {
+        return parts.stream().mapToLong(EditionPart::length).sum();
     }
 }

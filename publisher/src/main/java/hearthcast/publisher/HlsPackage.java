@@ -66,7 +66,7 @@ final class HlsPackage {
                 .collect(Collectors.toCollection(ArrayList::new));
         for (Reference link : media.stream().flatMap(Playlist::references).toList()) {
             if (link.kind() == Kind.LINK && seen.add(link.path())) {
-                Edition.checkTracks(link.where(), seen.size());
+                TrackSizes.checkTracks(link.where(), seen.size());
                 Presentation linked = readLinked(files, link, seen);
                 linked.texts().forEach(texts::putIfAbsent);
                 linked.renditions()
@@ -136,7 +136,7 @@ final class HlsPackage {
         entry.references()
                 .filter(listed -> listed.kind() == Kind.PLAYLIST)
                 .forEach(listed -> media.computeIfAbsent(listed.path(), _ -> {
-                    Edition.checkTracks(listed.where(), media.size() + 1);
+                    TrackSizes.checkTracks(listed.where(), media.size() + 1);
                     return readMedia(files, listed, files.readManifest(listed), entry.variables());
                 }));
         // I-frame playlists point into other playlists' segments, so those have to be cut first.

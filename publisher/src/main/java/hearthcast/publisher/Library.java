@@ -1,12 +1,8 @@
 package hearthcast.publisher;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hearthcast.BadInput;
 import hearthcast.server.csv.CsvFile;
-import hearthcast.server.format.Format;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -14,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,9 +37,9 @@ public final class Library {
     public static SequencedMap<String, List<String>> read(Path path, Consumer<String> notices) {
         Library library = new Library(notices);
         if (Files.isDirectory(path)) {
-            ManifestLinks links = new ManifestLinks(manifestsIn(path), false);
+            ManifestLinks links = new ManifestLinks(ManifestFiles.manifestsIn(path), false);
             links.tops().stream()
-                    .sorted(Comparator.comparing(top -> isMpdName(top.toString())))
+                    .sorted(Comparator.comparing(top -> ManifestFiles.isMpdName(top.toString())))
                     .forEach(top -> library.add(stem(top), top.toString()));
             library.addFolders(path, "", links.listed(), List.of(real(path)), false, null);
         } else {
@@ -71,30 +66,6 @@ public final class Library {
                 .add(manifest);
     }
 
-    static boolean isMpdName(String name) {
-        return name.toLowerCase(Locale.ROOT).endsWith(".mpd");
-    }
-
-    static List<Path> manifestsIn(Path folder) {
-        return list(folder).stream().filter(file -> isManifest(file)).toList();
-    }
-
-    /** RFC 8216 allows .m3u too, but so does every music player's list of files. */
-    private static boolean isManifest(Path file) {
-        String name = String.valueOf(file.getFileName());
-        if (!name.matches("(?is).*\\.(m3u8?|mpd)") || !Files.isRegularFile(file)) {
-            return false;
-        }
-        if (!name.matches("(?is).*\\.m3u")) {
-            return true;
-        }
-        try (InputStream in = Files.newInputStream(file)) {
-            return new String(in.readNBytes(Format.MAX_HEAD_BYTES), UTF_8).contains("#EXT-X-");
-        } catch (IOException _) {
-            return true; // Publishing it says what is wrong.
-        }
-    }
-
     /**
      * @param used the playlists of the titles above, which make no titles of their own
      * @param above those folders, since a symbolic link may lead back to one
@@ -103,7 +74,8 @@ public final class Library {
      */
     private void addFolders(
             Path parent, String prefix, Set<Path> used, List<Path> above, boolean isInTitle, @Nullable Path unread) {
-        for (Path folder : list(parent).stream().filter(Files::isDirectory).toList()) {
+        for (Path folder :
+                ManifestFiles.list(parent).stream().filter(Files::isDirectory).toList()) {
             if (isInTitle && !(Files.isReadable(folder) && Files.isExecutable(folder))) {
                 notices.accept("Cannot look for titles in " + folder + ": permission denied.");
                 continue;
@@ -113,7 +85,7 @@ public final class Library {
                 continue;
             }
             String name = Normalizer.normalize(prefix + folder.getFileName(), Normalizer.Form.NFC);
-            List<Path> manifests = manifestsIn(folder);
+            List<Path> manifests = ManifestFiles.manifestsIn(folder);
             Set<Path> usedBelow = new HashSet<>(used);
             ManifestLinks links = new ManifestLinks(manifests, true);
             Path unreadBelow = unread;
@@ -141,7 +113,7 @@ public final class Library {
     private void addFolder(String name, ManifestLinks links) {
         List<String> sorted = links.tops().stream()
                 .sorted(Comparator.comparing(links::hasOnlyKeyFrames)
-                        .thenComparing(top -> isMpdName(top.toString()))
+                        .thenComparing(top -> ManifestFiles.isMpdName(top.toString()))
                         .thenComparing(top -> !USUAL_NAMES.contains(stem(top))))
                 .map(Path::toString)
                 .toList();
@@ -154,18 +126,6 @@ public final class Library {
     private static Path real(Path folder) {
         try {
             return folder.toRealPath();
-        } catch (IOException e) {
-            throw new BadInput("cannot list " + folder + ": " + e, e);
-        }
-    }
-
-    /** Without hidden files, such as those that macOS leaves beside each real one. A title may begin with three dots. */
-    private static List<Path> list(Path folder) {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file ->
-                            !String.valueOf(file.getFileName()).matches("(?s)\\.(?!\\.\\.).*|__MACOSX|lost\\+found"))
-                    .sorted()
-                    .toList();
         } catch (IOException e) {
             throw new BadInput("cannot list " + folder + ": " + e, e);
         }

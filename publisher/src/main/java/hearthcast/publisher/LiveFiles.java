@@ -8,7 +8,6 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.Edition.Part;
 import hearthcast.publisher.Reference.Kind;
 import hearthcast.transport.media.Manifest;
 import java.nio.ByteBuffer;
@@ -37,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * So does one whose earlier bytes have been forgotten, since a paused player may still ask for them.
  */
 final class LiveFiles {
-    static final int MAX_FILE_BYTES = 128 << 20;
 
     /** As large as can be stored, since a rung whose segment is split falls out of step with the others. */
     static final int MAX_PIECE_BYTES = Manifest.MAX_SEGMENT_BYTES;
@@ -166,8 +164,8 @@ final class LiveFiles {
     /** Of the segments before those, the keys that are used, as if of title 0. */
     private final Set<Long> usedEarlier = new HashSet<>();
 
-    private final Map<LiveHistory, Integer> owed = new HashMap<>();
-    private final List<Part> unsent = new ArrayList<>();
+    private final Map<Object, Integer> owed = new HashMap<>();
+    private final List<EditionPart> unsent = new ArrayList<>();
     private long snapshots;
     private boolean knowsStock = true;
 
@@ -327,7 +325,7 @@ final class LiveFiles {
     }
 
     /** Says on which track, if any, this history's segments are still to come. Origins would refuse them once it was trimmed. */
-    synchronized void setOwed(LiveHistory history, int track) {
+    synchronized void setOwed(Object history, int track) {
         owed.compute(history, (_, _) -> track == Track.NONE ? null : track);
     }
 
@@ -424,7 +422,7 @@ final class LiveFiles {
 
     /** Adds what the content has beyond the bytes that are placed. */
     private void extend(Placed placed, byte[] content) {
-        append(placed, content, TrackLayout.ASSET_TRACK, Edition.FILLER_BYTES);
+        append(placed, content, TrackLayout.ASSET_TRACK, TrackSizes.FILLER_BYTES);
         placed.hash(content);
     }
 
@@ -456,8 +454,8 @@ final class LiveFiles {
     }
 
     /** The segments placed since the last call, in order. */
-    synchronized List<Part> takeUnsent() {
-        List<Part> taken = List.copyOf(unsent);
+    synchronized List<EditionPart> takeUnsent() {
+        List<EditionPart> taken = List.copyOf(unsent);
         unsent.clear();
         return taken;
     }
@@ -465,12 +463,12 @@ final class LiveFiles {
     synchronized long unsentBytes(int track) {
         return unsent.stream()
                 .filter(part -> part.track() == track)
-                .mapToLong(Part::length)
+                .mapToLong(EditionPart::length)
                 .sum();
     }
 
     /** Goes on in a new edition. What has been stored stays in {@code earlier}, and {@code unconfirmed} is to be sent again. */
-    synchronized void leave(int earlier, List<Part> unconfirmed) {
+    synchronized void leave(int earlier, List<EditionPart> unconfirmed) {
         unsent.addAll(0, unconfirmed);
         Set<List<Integer>> own = unsent.stream()
                 .map(part -> List.of(part.track(), part.sequence()))
@@ -556,7 +554,7 @@ final class LiveFiles {
     }
 
     private Piece send(int track, int sequence, long offset, byte[] content) {
-        unsent.add(new Part(track, sequence, content));
+        unsent.add(new EditionPart(track, sequence, content));
         return Piece.of(offset, content, track, sequence, false);
     }
 

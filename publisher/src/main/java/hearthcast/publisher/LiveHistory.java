@@ -97,7 +97,7 @@ final class LiveHistory {
                 number--;
             } else if (number <= from
                     && (item.reference() != null || item.line().tag().equals("EXT-X-KEY"))) {
-                Long until = nextOfRole.put(LiveTags.role(item.line()), number);
+                Long until = nextOfRole.put(Playlist.role(item.line()), number);
                 Reference file = item.reference();
                 if (until != null
                         && file != null

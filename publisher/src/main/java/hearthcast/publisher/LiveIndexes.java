@@ -4,7 +4,6 @@ import hearthcast.client.hls.IndexDeltas;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.Edition.Part;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,17 +43,19 @@ final class LiveIndexes {
     }
 
     /** What is to be stored for this index, in one batch. */
-    List<Part> write(TitleIndex index, int segmentMs, long nowMs) {
+    List<EditionPart> write(TitleIndex index, int segmentMs, long nowMs) {
         int sequence = next++;
         byte[] fields = index.toFields();
         lastBytes = fields.length;
         byte[] packed = TitleIndex.pack(fields);
-        Part whole = new Part(TrackLayout.INDEX_TRACK, sequence, packed);
+        EditionPart whole = new EditionPart(TrackLayout.INDEX_TRACK, sequence, packed);
         if (packed.length >= IndexDeltas.WORTH_FROM_BYTES) {
             startDeltas();
         }
         return deltas != null && index.hasDeltas()
-                ? List.of(whole, new Part(TrackLayout.DELTA_TRACK, sequence, deltas.next(fields, segmentMs, nowMs)))
+                ? List.of(
+                        whole,
+                        new EditionPart(TrackLayout.DELTA_TRACK, sequence, deltas.next(fields, segmentMs, nowMs)))
                 : List.of(whole);
     }
 

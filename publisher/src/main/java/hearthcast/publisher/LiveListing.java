@@ -78,7 +78,7 @@ final class LiveListing {
                 .min(Integer::compare)
                 .map(running::get)
                 .map(first -> first.describe(Track.NONE).segmentMs())
-                .orElse(Edition.NOMINAL_SEGMENT_MS);
+                .orElse(TrackSizes.NOMINAL_SEGMENT_MS);
         List<Track> tracks = new ArrayList<>();
         for (int number = 0; number < count; number++) {
             LiveTrack track = running.get(number);
@@ -92,9 +92,9 @@ final class LiveListing {
                                 : described.withLowerUnproven());
             } else if (number < listed.size() && (number >= TrackLayout.FIRST_MEDIA_TRACK || running.isEmpty())) {
                 Track old = listed.get(number);
-                tracks.add(Edition.track(old.segmentBytes(), old.largestBytes(), old.segmentMs(), 0, Track.NONE));
+                tracks.add(TrackSizes.track(old.segmentBytes(), old.largestBytes(), old.segmentMs(), 0, Track.NONE));
             } else {
-                tracks.add(Edition.track(1, LiveFiles.MAX_PIECE_BYTES, paceMs, 0, Track.NONE));
+                tracks.add(TrackSizes.track(1, LiveFiles.MAX_PIECE_BYTES, paceMs, 0, Track.NONE));
             }
         }
         return tracks;

@@ -416,7 +416,7 @@ final class LivePlaylist {
         // Fetched playlists are taken side by side, and each has to see what the one before it has counted.
         synchronized (title.seams) {
             Long added = adopted ? null : title.seams.addedFor(path(), from, last, segmentMs);
-            LiveWindow.Seam seam;
+            LiveSeams.Seam seam;
             synchronized (window) {
                 seam = window.update(
                         source, tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));

@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
  * encoder's own, and a playlist that is new or has been away takes on what the others add. Thread-safe.
  */
 final class LiveSeams {
+    /** What an update did about a restart, its own or another playlist's. */
+    enum Seam {
+        NONE,
+        MARKED,
+        /** It took on the other playlists' count. */
+        JOINED
+    }
+
     /** A playlist's newest segment: the encoder's number, what is added to its count, and when it was taken. */
     record Edge(long number, long added, long takenMs) {}
 
@@ -67,10 +75,8 @@ final class LiveSeams {
         return counted.getOrDefault(path, 0);
     }
 
-    synchronized void onSeam(String path, LiveWindow.Seam seam, Skip skip, long discontinuities, long nowMs) {
-        int count = seam == LiveWindow.Seam.JOINED
-                ? most
-                : counted.getOrDefault(path, 0) + (seam == LiveWindow.Seam.MARKED ? 1 : 0);
+    synchronized void onSeam(String path, Seam seam, Skip skip, long discontinuities, long nowMs) {
+        int count = seam == Seam.JOINED ? most : counted.getOrDefault(path, 0) + (seam == Seam.MARKED ? 1 : 0);
         counted.put(path, count);
         mostSinceMs = count > most ? nowMs : mostSinceMs;
         mostDiscontinuities = count > most ? discontinuities : mostDiscontinuities;

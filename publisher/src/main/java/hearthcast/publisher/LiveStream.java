@@ -8,7 +8,6 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.Edition.Part;
 import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.Superseded;
 import java.io.IOException;
@@ -58,7 +57,7 @@ public final class LiveStream {
     private final LiveTitle live;
     private final LiveSource source;
     private final LiveIndexes indexes = new LiveIndexes();
-    private final Deque<List<Part>> unsent = new ArrayDeque<>();
+    private final Deque<List<EditionPart>> unsent = new ArrayDeque<>();
     private final long endAfterMs;
     private final Consumer<String> notices;
 
@@ -133,7 +132,7 @@ public final class LiveStream {
     }
 
     /** Gives up the segments taken since the last call, after which it must not be started. */
-    List<Part> dropTaken() {
+    List<EditionPart> dropTaken() {
         return live.files.takeUnsent();
     }
 
@@ -176,7 +175,7 @@ public final class LiveStream {
             return offer(destination, name, after, nowMs);
         } catch (IOException e) {
             if (!unsent.isEmpty()) {
-                EditionUpload.discard(destination, listing().title().id(), e);
+                destination.discard(listing().title().id(), e);
             }
             throw e;
         }
@@ -248,9 +247,9 @@ public final class LiveStream {
 
     /** Whether the encoder may list segments that a leap, a late start or a full window kept from players. */
     boolean hasDroppedPast() {
-        return live.notes.containsKey(Remake.LATE_NOTE)
-                || live.notes.containsKey(Remake.FULL_NOTE)
-                || (live.notes.containsKey(Remake.LEAP_NOTE) && !live.shortened.isEmpty());
+        return live.notes.containsKey(LiveTitle.LATE_NOTE)
+                || live.notes.containsKey(LiveTitle.FULL_NOTE)
+                || (live.notes.containsKey(LiveTitle.LEAP_NOTE) && !live.shortened.isEmpty());
     }
 
     boolean hasEdition() {
@@ -269,10 +268,10 @@ public final class LiveStream {
         lastIndex = index;
         offeredIndex = index;
         live.notes.compute(
-                Remake.LEAP_NOTE,
+                LiveTitle.LEAP_NOTE,
                 (note, _) -> from.leap() != null ? "" : index.notes().get(note));
-        live.notes.compute(Remake.LATE_NOTE, (note, _) -> index.notes().get(note));
-        live.notes.compute(Remake.FULL_NOTE, (note, _) -> index.notes().get(note));
+        live.notes.compute(LiveTitle.LATE_NOTE, (note, _) -> index.notes().get(note));
+        live.notes.compute(LiveTitle.FULL_NOTE, (note, _) -> index.notes().get(note));
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {
@@ -389,7 +388,7 @@ public final class LiveStream {
         if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
         } else {
-            unsent.addAll(EditionUpload.batches(live.files.takeUnsent()));
+            unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
         }
         flush(destination, nowMs);
         tell();
@@ -489,7 +488,7 @@ public final class LiveStream {
                 Map.of(),
                 indexes.hasDeltas(live.tracks()),
                 notes);
-        unsent.addAll(EditionUpload.batches(live.files.takeUnsent()));
+        unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
         unsent.add(indexes.write(lastIndex, source.segmentMs(), nowMs));
     }
 
@@ -505,12 +504,12 @@ public final class LiveStream {
             }
         }
         while (!unsent.isEmpty()) {
-            Part first = unsent.getFirst().getFirst();
+            EditionPart first = unsent.getFirst().getFirst();
             if (first.track() == TrackLayout.INDEX_TRACK) {
                 offeredIndexes = first.sequence() + 1;
                 offeredIndex = lastIndex;
             }
-            put(destination, EditionUpload.read(id, unsent.getFirst()));
+            put(destination, EditionPart.read(id, unsent.getFirst()));
             unsent.removeFirst();
             sentAtMs = nowMs;
         }

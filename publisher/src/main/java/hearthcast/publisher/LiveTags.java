@@ -59,11 +59,6 @@ final class LiveTags {
         this.title = title;
     }
 
-    /** What a later tag of the same role replaces. */
-    static String role(PlaylistLine tag) {
-        return tag.tag().equals(MAP) ? tag.tag() : Objects.requireNonNullElse(tag.attribute("KEYFORMAT"), "identity");
-    }
-
     /**
      * Places those that apply to these segments. One that can no longer be read keeps the place that it had. One that never
      * could is waited for until a later one can, like a segment.
@@ -158,7 +153,8 @@ final class LiveTags {
     }
 
     private static boolean replaces(PlaylistLine later, PlaylistLine tag) {
-        return later.tag().equals(tag.tag()) && (endsKeys(later) || role(later).equals(role(tag)));
+        return later.tag().equals(tag.tag())
+                && (endsKeys(later) || Playlist.role(later).equals(Playlist.role(tag)));
     }
 
     private static boolean endsKeys(PlaylistLine line) {
@@ -178,7 +174,7 @@ final class LiveTags {
             } else if (endsKeys(item.line()) && number <= Math.max(until, first)) {
                 clearFrom = number;
             } else if (item.reference() != null && number <= Math.max(until, first)) {
-                String role = role(item.line());
+                String role = Playlist.role(item.line());
                 long end = Objects.requireNonNullElse(nextOfRole.put(role, number), until);
                 if (number > start || replaced.add(role) || number == start) {
                     tags.add(new Tag(

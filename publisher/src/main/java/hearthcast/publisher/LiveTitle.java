@@ -24,6 +24,15 @@ import org.jspecify.annotations.Nullable;
  * each ladder keeps the difference between its sequence numbers and the encoder's, and a rung that starts takes it up.
  */
 final class LiveTitle {
+    /** In the indexes of a programme that has leapt. */
+    static final String LEAP_NOTE = "leapt";
+
+    /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
+    static final String LATE_NOTE = "began at";
+
+    /** In those of a programme whose window has grown as long as a running one may. */
+    static final String FULL_NOTE = "slid";
+
     /** The most fillers that coming back into step with other rungs is worth. */
     static final int MOST_FILLERS = 1024;
 
@@ -143,7 +152,7 @@ final class LiveTitle {
     }
 
     synchronized void onWindowFull() {
-        notes.put(Remake.FULL_NOTE, "");
+        notes.put(FULL_NOTE, "");
         if (!isWindowFull) {
             isWindowFull = true;
             notices.accept(
@@ -157,7 +166,7 @@ final class LiveTitle {
     }
 
     synchronized int newTrack(String where) {
-        Edition.checkTracks(where, tracks + 1 - TrackLayout.FIRST_MEDIA_TRACK);
+        TrackSizes.checkTracks(where, tracks + 1 - TrackLayout.FIRST_MEDIA_TRACK);
         return tracks++;
     }
 

@@ -475,7 +475,7 @@ final class LiveTrack {
      * declared bandwidth: that is a peak, and a programme's mean is seldom less.
      */
     Track describe(int lower) {
-        int meanMs = Edition.meanSegmentMs(
+        int meanMs = TrackSizes.meanSegmentMs(
                 run.values().stream().map(one -> one.segment).toList());
         long leastBytes = grade == null ? 1 : (long) grade.kbps() * meanMs / Byte.SIZE / 2;
         OptionalDouble meanBytes = run.values().stream()
@@ -484,7 +484,7 @@ final class LiveTrack {
                 .mapToInt(Placed::size)
                 .average();
         long bytes = meanBytes.isEmpty() ? 1 : Math.max(leastBytes, (long) meanBytes.getAsDouble());
-        return Edition.track(bytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower);
+        return TrackSizes.track(bytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower);
     }
 
     /** Null if it cannot be read. */

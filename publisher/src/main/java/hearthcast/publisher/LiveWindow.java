@@ -7,6 +7,7 @@ import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.publisher.LiveFiles.Placed;
 import hearthcast.publisher.LiveHistory.Promises;
+import hearthcast.publisher.LiveSeams.Seam;
 import hearthcast.publisher.LiveTrack.Taken;
 import hearthcast.publisher.Playlist.Item;
 import hearthcast.publisher.Rendition.Segment;
@@ -129,14 +130,6 @@ final class LiveWindow {
                     segment,
                     date);
         }
-    }
-
-    /** What an update did about a restart, its own or another playlist's. */
-    enum Seam {
-        NONE,
-        MARKED,
-        /** It took on the other playlists' count. */
-        JOINED
     }
 
     private final LiveTitle title;
@@ -590,8 +583,8 @@ final class LiveWindow {
 
     /** A key replaces only that of its own format. */
     private static void changeKeys(List<Listed> from, List<Listed> to, List<Listed> out) {
-        List<String> roles = to.stream().map(one -> LiveTags.role(one.line)).toList();
-        boolean clears = from.stream().anyMatch(one -> !roles.contains(LiveTags.role(one.line)));
+        List<String> roles = to.stream().map(one -> Playlist.role(one.line)).toList();
+        boolean clears = from.stream().anyMatch(one -> !roles.contains(Playlist.role(one.line)));
         if (clears) {
             out.add(made("#" + KEY + ":METHOD=NONE"));
         }
@@ -690,7 +683,7 @@ final class LiveWindow {
                 state.keySet().removeIf(name -> !name.equals(MAP));
             } else if (tag.equals(KEY) || tag.equals(MAP)) {
                 mapKeys = tag.equals(MAP) ? keysOf(state.values()) : mapKeys;
-                String name = LiveTags.role(item.line());
+                String name = Playlist.role(item.line());
                 state.remove(name);
                 state.put(name, listed);
             } else if (!RENUMBERED.contains(tag) && !item.line().isHeader()) {
@@ -738,7 +731,7 @@ final class LiveWindow {
         }
 
         private boolean isOutdated(Listed old) {
-            Listed now = state.get(LiveTags.role(old.line));
+            Listed now = state.get(Playlist.role(old.line));
             return now != null && now.placed != null && old.placed != null && !now.placed.hasSameBytes(old.placed);
         }
 

@@ -43,7 +43,7 @@ final class Locks {
             Item item = items.get(at);
             Reference file = item.reference();
             if (item.line().tag().equals("EXT-X-KEY")
-                    && LiveTags.role(item.line()).equals("identity")) {
+                    && Playlist.role(item.line()).equals("identity")) {
                 keyAt = file != null && file.role() == FileRole.KEY ? at : -1;
             } else if (keyAt >= 0 && file != null && file.kind() == Kind.SEGMENT && !item.gap()) {
                 Item key = items.get(keyAt);

@@ -40,7 +40,7 @@ final class ManifestLinks {
     }
 
     boolean hasRenditions(Path top) {
-        return Library.isMpdName(top.toString())
+        return ManifestFiles.isMpdName(top.toString())
                 || !reached.getOrDefault(top, Set.of()).isEmpty();
     }
 

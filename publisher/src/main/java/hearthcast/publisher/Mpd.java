@@ -112,7 +112,8 @@ final class Mpd {
 
     static boolean isMpd(Reference file, Content content) {
         String start = head(content.bytes());
-        return start.matches("(?s)[\\s\uFEFF]*<.*") || (Library.isMpdName(file.path()) && !start.contains("#EXTM3U"));
+        return start.matches("(?s)[\\s\uFEFF]*<.*")
+                || (ManifestFiles.isMpdName(file.path()) && !start.contains("#EXTM3U"));
     }
 
     private static String head(byte[] bytes) {
@@ -283,7 +284,7 @@ final class Mpd {
                 String key = element.getAttribute("id");
                 key += keys.contains(key) ? "#" + keys.size() : "";
                 keys.add(key);
-                Edition.checkTracks(path, keys.size());
+                TrackSizes.checkTracks(path, keys.size());
                 representations.add(new Representation(this, period, List.of(element, sets.get(i)), i, key));
             }
         }

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * {@link BadInput}, and a source that cannot be reached an {@link UncheckedIOException}.
  */
 final class PackageFiles {
+    static final int MAX_FILE_BYTES = 128 << 20;
+
     private static final int MAX_MANIFEST_BYTES = 32 << 20;
     private static final int MAX_KEY_BYTES = 4096;
     private static final int AES_KEY_BYTES = 16;
@@ -163,7 +165,7 @@ final class PackageFiles {
     List<Presentation> readTops() {
         Map<Reference, Presentation> read = new HashMap<>();
         tops.stream()
-                .sorted(Comparator.comparing(top -> !Library.isMpdName(top.path())))
+                .sorted(Comparator.comparing(top -> !ManifestFiles.isMpdName(top.path())))
                 .forEach(top -> read.put(top, readTop(top)));
         return tops.stream().map(read::get).toList();
     }
@@ -312,7 +314,7 @@ final class PackageFiles {
 
     /** One of those that is no key. */
     Content readAsset(Reference file) {
-        Content content = read(file, LiveFiles.MAX_FILE_BYTES);
+        Content content = read(file, MAX_FILE_BYTES);
         checkInitialization(file, Shape.of(content.bytes, content.bytes.length, file.isSealed()));
         return content;
     }
@@ -325,7 +327,7 @@ final class PackageFiles {
             Reference segment = lock.segment();
             byte[] head = segment.offset() == 0 ? orEmpty(() -> head(segment)) : new byte[0];
             if (Aes128.tryKey(content, lock.iv(), head, false) != Aes128.Proof.FITS) {
-                lock.check(content, orEmpty(() -> read(segment, LiveFiles.MAX_FILE_BYTES)), true);
+                lock.check(content, orEmpty(() -> read(segment, MAX_FILE_BYTES)), true);
             }
         }
         return content;

@@ -86,7 +86,7 @@ final class PlayersMpd {
 
     void onSkipTo(long timeMs) {
         if (periods.isEmpty()) {
-            title.notes.put(Remake.LATE_NOTE, Long.toString(timeMs));
+            title.notes.put(LiveTitle.LATE_NOTE, Long.toString(timeMs));
         }
     }
 
@@ -203,7 +203,7 @@ final class PlayersMpd {
             periods.forEach(period -> period.dropBefore(oldestMs));
             openedMs.keySet().retainAll(periods);
             title.notes.computeIfPresent(
-                    Remake.LATE_NOTE, (_, began) -> oldestMs < Long.parseLong(began) ? began : null);
+                    LiveTitle.LATE_NOTE, (_, began) -> oldestMs < Long.parseLong(began) ? began : null);
             root.setAttribute("timeShiftBufferDepth", Mpd.duration(depthMs));
         }
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));

@@ -169,4 +169,11 @@ record Playlist(String path, List<Item> items, Map<String, String> variables) {
     boolean isEnded() {
         return has("EXT-X-ENDLIST");
     }
+
+    /** What a later key or map of the same role replaces. */
+    static String role(PlaylistLine tag) {
+        return tag.tag().equals("EXT-X-MAP")
+                ? tag.tag()
+                : Objects.requireNonNullElse(tag.attribute("KEYFORMAT"), "identity");
+    }
 }

@@ -202,14 +202,14 @@ final class PlaylistReader {
     }
 
     private Item unlessRefused(PlaylistLine tag, Supplier<Item> reading) {
-        refusedTags.remove(LiveTags.role(tag));
+        refusedTags.remove(Playlist.role(tag));
         try {
             return reading.get();
         } catch (BadInput e) {
             if (!makesGaps) {
                 throw e;
             }
-            refusedTags.put(LiveTags.role(tag), e);
+            refusedTags.put(Playlist.role(tag), e);
             return plain(leftOut(tag));
         }
     }

@@ -5,7 +5,6 @@ import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.Edition.Part;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,7 +82,7 @@ final class Recording {
         }
         last = ofTop.isEmpty() ? null : ofTop.lastEntry().getValue();
         hasEnded = index.hasEnded();
-        hasLeapt = index.notes().containsKey(Remake.LEAP_NOTE);
+        hasLeapt = index.notes().containsKey(LiveTitle.LEAP_NOTE);
     }
 
     int edition() {
@@ -95,7 +94,7 @@ final class Recording {
     }
 
     /** Takes note of what the encoder lists. */
-    void meet(List<Part> parts) {
+    void meet(List<EditionPart> parts) {
         parts.stream()
                 .filter(part -> isMedia(part.track()) && part.length() > Track.GAP_BYTES)
                 .forEach(this::meet);
@@ -157,12 +156,12 @@ final class Recording {
             if (mark != null && item.line().isUri()) {
                 playedWith.computeIfAbsent(mark, _ -> new HashSet<>()).addAll(byRole.values());
             } else if (mark != null) {
-                byRole.put(LiveTags.role(item.line()), mark);
+                byRole.put(Playlist.role(item.line()), mark);
             }
         }
     }
 
-    private void meet(Part part) {
+    private void meet(EditionPart part) {
         Mark exact = Mark.of(Piece.of(0, part.content().get(), part.track(), part.sequence(), false));
         Mark recut = new Mark(part.length(), Piece.UNCHECKED);
         Mark mark = marks.contains(recut) && !marks.contains(exact) ? recut : exact;

@@ -12,14 +12,6 @@ import java.util.function.Consumer;
  * that its encoder lists. That is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
  */
 final class Remake {
-    /** In the indexes of a programme that has leapt. */
-    static final String LEAP_NOTE = "leapt";
-
-    /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
-    static final String LATE_NOTE = "began at";
-
-    /** In those of a programme whose window has grown as long as a running one may. */
-    static final String FULL_NOTE = "slid";
 
     /** What a box with 1 GB can unpack. With more, its household could play nothing of the recording. */
     private static final int MOST_INDEX_BYTES = 7 << 20;

@@ -50,7 +50,7 @@ final class SegmentGate {
     Content read(Reference listed, FileRole role) {
         Shape before = shown;
         Reference file = listed.as(role == FileRole.SEGMENT ? FileRole.beside(Set.of(before.format())) : role);
-        Content content = source.read(file, LiveFiles.MAX_FILE_BYTES);
+        Content content = source.read(file, PackageFiles.MAX_FILE_BYTES);
         Shape shape = shapeOf(file, content.bytes());
         if (file.isWhole()) {
             boolean isFirstInDoubt =
@@ -96,7 +96,7 @@ final class SegmentGate {
 
     private byte[] orEmpty(Reference file) {
         try {
-            return source.read(file, LiveFiles.MAX_FILE_BYTES).bytes();
+            return source.read(file, PackageFiles.MAX_FILE_BYTES).bytes();
         } catch (BadInput | UncheckedIOException _) {
             return new byte[0]; // Its own turn says why.
         }

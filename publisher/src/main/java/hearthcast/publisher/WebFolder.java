@@ -187,7 +187,9 @@ final class WebFolder {
         } else if (live) {
             path = livePath(from, base, url, kind);
             // A live MPD's files get names of the title's own in any case.
-            path = !Library.isMpdName(from) && isChosen(path, from, url, kind, ranged) ? WebNames.FOLDER + path : path;
+            path = !ManifestFiles.isMpdName(from) && isChosen(path, from, url, kind, ranged)
+                    ? WebNames.FOLDER + path
+                    : path;
         } else {
             String own = input.isPrivate() ? null : ownPath(from, base, url, name -> name);
             path = names.of(own == null || isChosen(own, from, url, kind, ranged) ? null : own, url, kind, ranged);

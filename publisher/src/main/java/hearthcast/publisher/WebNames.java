@@ -141,7 +141,7 @@ final class WebNames {
     private static String extension(String path, Kind kind) {
         Matcher known = EXTENSION.matcher(path);
         return switch (kind) {
-            case PLAYLIST -> Library.isMpdName(path) ? ".mpd" : ".m3u8";
+            case PLAYLIST -> ManifestFiles.isMpdName(path) ? ".mpd" : ".m3u8";
             case KEY -> ".key";
             default -> known.find() ? known.group().toLowerCase(Locale.ROOT) : "";
         };

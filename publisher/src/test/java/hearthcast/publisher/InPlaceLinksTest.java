@@ -31,7 +31,7 @@ class InPlaceLinksTest {
             Edition edition =
                     new Edition(new Input(List.of(cdn.url("/v.m3u8?token=top").toString()), cdn.access()));
 
-            assertThat(edition.parts().stream().map(Edition.Part::location).filter(Objects::nonNull))
+            assertThat(edition.parts().stream().map(EditionPart::location).filter(Objects::nonNull))
                     .map(location -> location.url())
                     .containsExactly(cdn.url("/a.ts?token=top"), cdn.url("/ad.ts?sig=own"));
         }
@@ -70,7 +70,7 @@ class InPlaceLinksTest {
                     : ask.query().equals("sig=" + signature) ? ok(media("video")) : status(403);
             Edition edition = new Edition(new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access()));
             signature.set(2);
-            Edition.Part part = edition.parts().getFirst();
+            EditionPart part = edition.parts().getFirst();
 
             assertThat(part.content().get()).hasSize(6);
             assertThat(part.location().url()).isEqualTo(cdn.url("/a.ts?sig=2"));

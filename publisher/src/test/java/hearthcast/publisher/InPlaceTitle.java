@@ -19,7 +19,7 @@ public final class InPlaceTitle {
 
     public InPlaceTitle(int id, URI top, SourceAccess given) {
         Edition edition = new Edition(new Input(List.of(top.toString()), given));
-        for (Edition.Part part : edition.parts()) {
+        for (EditionPart part : edition.parts()) {
             long key = SegmentKey.of(id, part.track(), part.sequence());
             segments.put(key, TestSegments.SIGNER.sign(key, part.content().get()));
             if (part.location() != null) {
