@@ -1,8 +1,8 @@
 package hearthcast.app.cli;
 
-import hearthcast.publisher.LiveChannel;
-import hearthcast.publisher.LiveChannel.Catalogue;
-import hearthcast.publisher.LiveChannel.State;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.Catalogue;
+import hearthcast.publisher.channel.LiveChannel.State;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.cli.Signals;
 import hearthcast.daemon.cli.Options;
-import hearthcast.publisher.InPlaceFiles;
+import hearthcast.publisher.ondemand.InPlaceFiles;
 import hearthcast.server.origin.OriginProcess;
 import java.io.IOException;
 import java.math.BigDecimal;

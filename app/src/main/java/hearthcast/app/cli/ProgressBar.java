@@ -1,6 +1,6 @@
 package hearthcast.app.cli;
 
-import hearthcast.publisher.EditionUpload;
+import hearthcast.publisher.ondemand.EditionUpload;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;

@@ -11,7 +11,7 @@ import hearthcast.common.process.Child;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Listener;
-import hearthcast.publisher.Preheat;
+import hearthcast.publisher.ondemand.Preheat;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.ControlClient;

@@ -14,7 +14,7 @@ import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Title;
-import hearthcast.publisher.ClusterDestination;
+import hearthcast.publisher.upload.ClusterDestination;
 import hearthcast.server.directory.DirectorySync;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -8,7 +8,7 @@ import hearthcast.box.playback.MemoryCluster;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.publisher.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;

@@ -10,7 +10,7 @@ import hearthcast.client.hls.TitleIndex.Rung;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.publisher.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

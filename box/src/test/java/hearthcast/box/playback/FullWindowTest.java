@@ -4,8 +4,8 @@ import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.LiveChannel;
-import hearthcast.publisher.LiveChannel.State;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.stream.Collectors;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.Input.Keys;
+import hearthcast.publisher.read.Input.Keys;
 import hearthcast.server.format.Samples;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -6,8 +6,8 @@ import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.FallbackUrl;
-import hearthcast.publisher.Input;
-import hearthcast.publisher.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;

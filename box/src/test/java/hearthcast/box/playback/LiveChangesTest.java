@@ -6,10 +6,10 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.FallbackUrl;
-import hearthcast.publisher.Input;
-import hearthcast.publisher.LiveChannel;
-import hearthcast.publisher.LiveChannel.State;
-import hearthcast.publisher.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.SourceAccess;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.Input;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Samples;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;

@@ -9,7 +9,7 @@ import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.publisher.Edition;
-import hearthcast.publisher.Input;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Samples;
 import java.io.IOException;
 import java.util.Arrays;

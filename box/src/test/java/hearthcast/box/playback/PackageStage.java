@@ -1,9 +1,9 @@
 package hearthcast.box.playback;
 
 import hearthcast.core.catalog.Title;
-import hearthcast.publisher.Edition;
-import hearthcast.publisher.EditionUpload;
-import hearthcast.publisher.Input;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;

@@ -11,7 +11,7 @@ import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.Edition;
+import hearthcast.publisher.ondemand.Edition;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

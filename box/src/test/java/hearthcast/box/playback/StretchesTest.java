@@ -8,7 +8,7 @@ import hearthcast.client.hls.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.Edition;
+import hearthcast.publisher.ondemand.Edition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

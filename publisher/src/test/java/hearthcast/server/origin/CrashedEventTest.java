@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
-import hearthcast.publisher.ClusterDestination;
-import hearthcast.publisher.Input;
-import hearthcast.publisher.LiveChannel;
-import hearthcast.publisher.LiveChannel.State;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.read.Input;
+import hearthcast.publisher.upload.ClusterDestination;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

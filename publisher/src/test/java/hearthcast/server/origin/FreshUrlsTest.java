@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.InPlaceFiles;
-import hearthcast.publisher.InPlaceTitle;
+import hearthcast.publisher.ondemand.InPlaceFiles;
+import hearthcast.publisher.ondemand.InPlaceTitle;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.SourceAccess;

@@ -9,7 +9,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.publisher.ClusterDestination;
+import hearthcast.publisher.upload.ClusterDestination;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.Signer;
 import hearthcast.transport.media.TestSegments;

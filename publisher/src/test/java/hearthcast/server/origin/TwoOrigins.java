@@ -13,7 +13,7 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.publisher.InPlaceFiles;
+import hearthcast.publisher.ondemand.InPlaceFiles;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.TestCluster;
