@@ -101,7 +101,7 @@ final class Rejoin {
 
     /** Makes do with the latest answers, at the operator's word. Returns false if they leave nothing to go on with. */
     boolean waive() {
-        if (latest.isEmpty() || !isAnyDataAtHand()) {
+        if (latest.isEmpty() || !(isAnyDataAtHand() || areAllLogsGone())) {
             return false;
         }
         makeDo((term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY);
@@ -113,6 +113,11 @@ final class Rejoin {
     private boolean isAnyDataAtHand() {
         return Stream.concat(Stream.of(own), latest.values().stream())
                 .anyMatch(standing -> standing.hasEntries() || standing.share() != 0);
+    }
+
+    /** Nobody is then left to outvote, and control can take its state back from the other servers. */
+    private boolean areAllLogsGone() {
+        return latest.size() == peers.size() && own.hasSnapshot() && own.showsUse();
     }
 
     Waiver waiver() {

@@ -75,7 +75,13 @@ class RestoreRecoverTest extends RestoreFixture {
         awaitProblem(controls.get(0), "replica 2 does not answer");
         awaitProblem(controls.get(1), "replica 2 does not answer");
 
-        Replica.recover(Replicas.dir(cluster.dir().dataDir(controls.get(0))));
+        // The silent one may have everything, so they go on only once it is seen to have nothing either.
+        awaitProblem(controls.get(0), "no other has any data");
+        cluster.startControl(2);
+        for (Server replica : controls.subList(0, 2)) {
+            awaitProblem(replica, "have both lost data");
+            Replica.recover(Replicas.dir(cluster.dir().dataDir(replica)));
+        }
 
         eventually("it has resumed", () -> control.listing().version() > version);
         assertThat(control.listing().titleNamed("film")).isNotNull();
