@@ -47,7 +47,7 @@ public final class SourceHeadersCommand extends OperatorCommand {
         try (OriginClient origins = OriginClient.open(cluster)) {
             for (Server origin : listing.settings().spec().origins()) {
                 try {
-                    changed = Math.max(changed, origins.replaceHeaders(origin, titles, parsed));
+                    changed = Math.max(changed, origins.links().replaceHeaders(origin, titles, parsed));
                 } catch (IOException e) {
                     warn("not changed on " + e.getMessage() + "; it takes them from the other origins when it is back");
                     status = INCOMPLETE;

@@ -172,7 +172,7 @@ class KeyRotationTest {
             try (var _ = OriginProcess.start(dir, origin, dir.dataDir(origin), OriginProcess.Hooks.NONE)) {
                 origins.put(List.of(first.sign(SEGMENT, new byte[1_000])));
                 Location source = new Location(URI.create("http://127.0.0.1:0/unread"), 0);
-                origins.link(
+                origins.links().link(
                         0,
                         SourceAccess.NONE,
                         List.of(new SourceLink(

@@ -123,9 +123,9 @@ class RestoreCommandsTest extends RestoreFixture {
         control.drain(scheduler, false);
         int again = control.allocateTitles(1);
         try (ClusterDestination destination = new ClusterDestination(cluster.dir(), control)) {
-            assertThat(destination.isInDoubt(0)).isTrue();
+            assertThat(destination.catalogue().isInDoubt(0)).isTrue();
             control.commit(TestCluster.title(again, "film"));
-            assertThat(destination.isInDoubt(again)).isFalse();
+            assertThat(destination.catalogue().isInDoubt(again)).isFalse();
         }
 
         DirectorySync back = running.add(cluster.follow(origin)).sync();

@@ -21,6 +21,10 @@ import hearthcast.core.viewer.Refusal;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.ondemand.EditionUpload;
 import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionCatalogue;
+import hearthcast.publisher.upload.EditionFence;
+import hearthcast.publisher.upload.EditionStore;
+
 import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.Claim;
 import hearthcast.server.origin.Stocktake;
@@ -53,7 +57,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */
-public final class MemoryCluster implements Destination, SegmentFetcher, AutoCloseable {
+public final class MemoryCluster implements Destination, EditionCatalogue, EditionStore, EditionFence, SegmentFetcher, AutoCloseable {
     /** That of a box with 1 GB of memory. */
     private static final long HEAP_BYTES = 256 << 20;
 
@@ -179,6 +183,21 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public String text(String path) throws IOException, InterruptedException {
         return new String(get(path).body(), StandardCharsets.UTF_8)
                 .replaceAll("(\\?|&|&amp;)hearthcast-edition=[0-9]+", "");
+    }
+
+    @Override
+    public EditionCatalogue catalogue() {
+        return this;
+    }
+
+    @Override
+    public EditionStore store() {
+        return this;
+    }
+
+    @Override
+    public EditionFence fence() {
+        return this;
     }
 
     @Override

@@ -171,7 +171,7 @@ public final class LiveChannel {
         this.endAfterMs = endAfterMs;
         this.standby = standby;
         this.notices = notices;
-        this.rivals = new Rivals(destination);
+        this.rivals = new Rivals(destination.fence());
         this.stream = newStream();
         this.lookout = stream.newLookout();
         this.starting =
@@ -206,7 +206,7 @@ public final class LiveChannel {
                     && current.live()
                     && !news.isForeign
                     && (news.isTakeover || current.id() == idOf(news.asked))) {
-                if (rivals.isWaitingFor(current.id()) && destination.haveKeepersCrashed(current.id())) {
+                if (rivals.isWaitingFor(current.id()) && destination.fence().haveKeepersCrashed(current.id())) {
                     rivals.standDown(current.id());
                 } else {
                     rivals.join(current.id());
@@ -223,7 +223,8 @@ public final class LiveChannel {
         Title current = catalogue.current();
         boolean isOther = mine != null && current != null && current.id() != mine.id();
         boolean isForeign = mine != null && current != null && isOther && !isSameChannel(mine, current);
-        Listed news = new Listed(mine, current, isOther && destination.isTakeover(idOf(current)), isForeign);
+        Listed news =
+                new Listed(mine, current, isOther && destination.catalogue().isTakeover(idOf(current)), isForeign);
         listed = news;
         return news;
     }
@@ -233,7 +234,7 @@ public final class LiveChannel {
         if (mine.programme() != 0 && mine.programme() == current.programme()) {
             return true;
         }
-        List<Title> editions = destination.editionsOf(name);
+        List<Title> editions = destination.catalogue().editionsOf(name);
         return editions.stream().anyMatch(mine::isSameEdition)
                 && editions.stream().allMatch(edition -> edition.id() <= mine.id() || edition.live());
     }
@@ -295,8 +296,8 @@ public final class LiveChannel {
             }
             // A short window will have slid out before it is back.
             boolean isLost = stream.keepsPast(2 * RETURN_MS)
-                    ? destination.isLost(idOf(title))
-                    : !destination.newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
+                    ? destination.store().isLost(idOf(title))
+                    : !destination.store().newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
             // A leap also drops a lost window, but would stop ffmpeg's reader of an MPD.
             boolean mustLeap = rivals.ifUncontested(idOf(title)) == null || (isLost && !stream.hasMpd());
             if (mustLeap
@@ -304,7 +305,7 @@ public final class LiveChannel {
                     && stream.keepsPast(2 * RETURN_MS)) {
                 throw e;
             }
-            int edition = destination.beginTakeover(name);
+            int edition = destination.catalogue().beginTakeover(name);
             stream = mustLeap ? stream.leapTo(newStream(), destination, isLost, nowMs) : stream;
             successor = stream.moveTo(edition);
             notices.accept(
@@ -316,7 +317,7 @@ public final class LiveChannel {
         if (endCheck == null) {
             endCheck = new EndCheck(
                     this::isStillCurrent,
-                    () -> destination.isCurrentAtAllKeepers(idOf(title)),
+                    () -> destination.fence().isCurrentAtAllKeepers(idOf(title)),
                     stream.source().segmentMs(),
                     nowMs);
         }
@@ -338,7 +339,7 @@ public final class LiveChannel {
 
     /** The last check may be seconds old. The next poll acts on this one. */
     private boolean isStillCurrent() throws IOException {
-        Listed news = look(() -> destination.currentNow(name));
+        Listed news = look(() -> destination.catalogue().currentNow(name));
         return news.current == null || news.current.id() == idOf(news.asked);
     }
 
@@ -346,7 +347,7 @@ public final class LiveChannel {
     private void list(Title next, Predecessor after, long nowMs) throws IOException {
         stream.poll(destination, nowMs);
         Title own = written(next);
-        destination.list(next, after);
+        destination.catalogue().list(next, after);
         stream.writeInTerm(0);
         title = own;
         successor = null;
@@ -381,7 +382,7 @@ public final class LiveChannel {
     /** Reading the encoder may have taken long, so the catalogue is asked again at the last moment. */
     private boolean findsRunning(long nowMs) throws IOException {
         try {
-            return standsByFor(destination.currentNow(name), nowMs);
+            return standsByFor(destination.catalogue().currentNow(name), nowMs);
         } catch (Unauthorized e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -444,7 +445,7 @@ public final class LiveChannel {
             return null;
         }
         rivals.onWriting(edition.id());
-        return edition.withNonce(destination.nonce(edition.id()));
+        return edition.withNonce(destination.catalogue().nonce(edition.id()));
     }
 
     /** Whether it outwaits an encoder that is not running, and a cluster that fails it at the start. */
@@ -541,7 +542,7 @@ public final class LiveChannel {
         // Should this fail, the other publisher may be cut off from the origins too, and its time starts again.
         boolean sawOrigins = seesOrigins;
         seesOrigins = false;
-        newest = destination.newest(watched.id());
+        newest = destination.store().newest(watched.id());
         seesOrigins = true;
         if (!sawOrigins || !newest.equals(before)) {
             sawItRun |= sawOrigins && !before.isEmpty();
@@ -603,11 +604,11 @@ public final class LiveChannel {
         try {
             if (nowMs - sinceMs < 2 * STAND_DOWN_MS
                     && stream.keepsPast(2 * RETURN_MS)
-                    && destination.haveKeepersCrashed(watched.id())) {
+                    && destination.fence().haveKeepersCrashed(watched.id())) {
                 return; // If the other publisher is alive, it can go on with the past.
             }
             rivals.beforeClaim(watched.id());
-            Claim claim = fresh == null && !leaps ? destination.claim(watched.id()) : null;
+            Claim claim = fresh == null && !leaps ? destination.fence().claim(watched.id()) : null;
             if (claim == null && fresh == null) {
                 askForEdition(watched.id(), nowMs);
             } else if (claim != null && claim.newest().equals(newest)) {
@@ -634,10 +635,10 @@ public final class LiveChannel {
                 ? new Predecessor(watched)
                 : stream.source().wroteAdopted() ? rivals.ifLastWriter(watched, stream.adoptedTerm()) : null;
         if (after != null) {
-            spare = new Spare(destination.beginTakeover(name), after, nowMs);
+            spare = new Spare(destination.catalogue().beginTakeover(name), after, nowMs);
         } else if (nowMs - sinceMs >= RETURN_MS
                 || !stream.keepsPast(2 * RETURN_MS)
-                || !destination.isRestarting(watched)) {
+                || !destination.fence().isRestarting(watched)) {
             leaps = true;
             adopted = false;
         }

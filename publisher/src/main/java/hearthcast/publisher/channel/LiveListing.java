@@ -12,7 +12,7 @@ import hearthcast.publisher.read.Declared;
 import hearthcast.publisher.read.Ladder;
 import hearthcast.publisher.read.Rendition.Grade;
 import hearthcast.publisher.read.TrackSizes;
-import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionCatalogue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,7 +106,7 @@ final class LiveListing {
         return tracks;
     }
 
-    void update(Destination destination, int count, List<LiveTrack> current, int segmentMs, long nowMs) {
+    void update(EditionCatalogue catalogue, int count, List<LiveTrack> current, int segmentMs, long nowMs) {
         Title listed = title;
         if (committing || nowMs < nextCheckMs) {
             return;
@@ -119,14 +119,13 @@ final class LiveListing {
         agreedAtMs = agrees ? nowMs : Math.min(agreedAtMs, nowMs);
         if (count > listed.tracks().size() || nowMs - agreedAtMs > (long) STEADY_SEGMENTS * segmentMs) {
             committing = true;
-            background.execute(
-                    () -> commit(destination, listed.withTracks(tracks).withAudience(0, 0), nowMs));
+            background.execute(() -> commit(catalogue, listed.withTracks(tracks).withAudience(0, 0), nowMs));
         }
     }
 
-    private void commit(Destination destination, Title next, long nowMs) {
+    private void commit(EditionCatalogue catalogue, Title next, long nowMs) {
         try {
-            destination.commit(next);
+            catalogue.commit(next);
             title = next;
         } catch (IOException | BadInput e) {
             notices.accept("The ladder has changed, and cannot be listed yet: " + e.getMessage());

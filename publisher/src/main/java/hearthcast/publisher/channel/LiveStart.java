@@ -90,7 +90,7 @@ final class LiveStart {
                         + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
             }
             repeats = finishesEvent && last.hasEnded();
-            isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination);
+            isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination.store());
             if (repeats && !isLacking && stream.isEnding(nowMs) && last.differsEarlier()) {
                 throw new BadInput("the encoder has the last segment of " + name
                         + "'s recording, but others before it. To replace the recording, unpublish it first.");
@@ -115,14 +115,14 @@ final class LiveStart {
     }
 
     private @Nullable Recording findRecording() throws IOException {
-        Title title = destination.currentNow(name);
+        Title title = destination.catalogue().currentNow(name);
         if (title == null || !title.live()) {
             return null;
         }
-        TitleIndex index = LiveStream.readIndex(destination, destination.newest(title.id()));
+        TitleIndex index = LiveStream.readIndex(destination, destination.store().newest(title.id()));
         isEndHidden = stream.source().hasEnded()
                 && (index == null || !index.hasEnded())
-                && !destination.isCurrentAtAllKeepers(title.id());
+                && !destination.fence().isCurrentAtAllKeepers(title.id());
         return index != null
                         && (index.hasEnded() || isAbandoned(index))
                         && index.playlists().keySet().containsAll(stream.entries())
@@ -167,7 +167,7 @@ final class LiveStart {
             return adopt(from, nowMs);
         }
         notices.accept(name + " is running, so its players carry on; unpublish it first to start afresh");
-        stream.moveTo(destination.newTitleId(name));
+        stream.moveTo(destination.catalogue().newTitleId(name));
         try {
             return stream.start(destination, name, after, nowMs);
         } catch (Superseded _) {
@@ -187,21 +187,25 @@ final class LiveStart {
     private @Nullable Predecessor ifNumbersAreFree(Running from) throws IOException {
         int edition = from.title.id();
         Predecessor alone = stream.source().wroteAdopted()
-                ? new Rivals(destination).ifLastWriter(edition, stream.adoptedTerm())
+                ? new Rivals(destination.fence()).ifLastWriter(edition, stream.adoptedTerm())
                 : null;
         // A standby takes a claimed edition back if this start is slow.
-        if (alone != null || !from.isClaimed || !from.newest.equals(destination.newest(edition))) {
+        if (alone != null
+                || !from.isClaimed
+                || !from.newest.equals(destination.store().newest(edition))) {
             return alone;
         }
-        Claim last = destination.seal(edition);
+        Claim last = destination.fence().seal(edition);
         return last != null && last.newest().equals(from.newest) ? new Predecessor(edition) : null;
     }
 
     /** Shuts out its publisher, if that can be done. */
     private @Nullable Running findRunning() throws IOException {
-        Title title = destination.currentNow(name);
-        Running seen = title == null || !title.live() ? null : read(title, destination.newest(title.id()), false);
-        Claim claim = seen == null ? null : destination.claim(seen.title.id());
+        Title title = destination.catalogue().currentNow(name);
+        Running seen = title == null || !title.live()
+                ? null
+                : read(title, destination.store().newest(title.id()), false);
+        Claim claim = seen == null ? null : destination.fence().claim(seen.title.id());
         return seen == null || claim == null ? seen : read(seen.title, claim.newest(), true);
     }
 

@@ -184,7 +184,7 @@ public final class LiveStream {
             return offer(destination, name, after, nowMs);
         } catch (IOException e) {
             if (!unsent.isEmpty()) {
-                destination.discard(listing().title().id(), e);
+                destination.catalogue().discard(listing().title().id(), e);
             }
             throw e;
         }
@@ -204,18 +204,18 @@ public final class LiveStream {
         }
         flush(destination, nowMs);
         if (after == null) {
-            destination.list(listing().title());
+            destination.catalogue().list(listing().title());
         } else {
-            destination.list(listing().title(), after);
+            destination.catalogue().list(listing().title(), after);
         }
-        destination.awaitPlayers();
+        destination.catalogue().awaitPlayers();
         isListed = true;
         return listing().title();
     }
 
     /** Gives a new programme its edition, and returns the id. Polls then send to that, though nobody can see it yet. */
     int begin(Destination destination, String name, long nowMs) throws IOException {
-        int id = destination.newTitleId(name);
+        int id = destination.catalogue().newTitleId(name);
         List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
         Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
         listing = new LiveListing(title, env.background(), live.notices);
@@ -381,10 +381,12 @@ public final class LiveStream {
         if (ended) {
             return false;
         }
-        live.hasFallback = destination.hasFallback(listing().title().id());
+        live.hasFallback = destination.catalogue().hasFallback(listing().title().id());
         if (!live.files.knowsStock()) {
             live.files.onStock(
-                    term == 0 ? Set.of() : destination.stock(listing().title().id()));
+                    term == 0
+                            ? Set.of()
+                            : destination.store().stock(listing().title().id()));
         }
         refresh(nowMs);
         ended = isEnding(nowMs) && mayEnd.getAsBoolean();
@@ -402,7 +404,7 @@ public final class LiveStream {
         flush(destination, nowMs);
         tell();
         if (isListed) {
-            listing().update(destination, live.tracks(), tracks(), source.segmentMs(), nowMs);
+            listing().update(destination.catalogue(), live.tracks(), tracks(), source.segmentMs(), nowMs);
         }
         if (nowMs - trimmedAtMs >= TRIM_EVERY_MS) {
             trimmedAtMs = nowMs;
@@ -431,13 +433,13 @@ public final class LiveStream {
         live.files.onStored(track, SegmentKey.sequence(newest));
         for (int sequence = SegmentKey.sequence(listed); sequence <= SegmentKey.sequence(newest); sequence++) {
             long key = sequence == SegmentKey.sequence(listed) ? listed : SegmentKey.withSequence(newest, sequence);
-            byte[] content = destination.read(key);
+            byte[] content = destination.store().read(key);
             if (content != null) {
                 live.files.adopt(key, content);
             }
         }
         for (Piece gain : live.files.gains(track, SegmentKey.sequence(newest))) {
-            byte[] rest = destination.read(gain.key(SegmentKey.title(newest)));
+            byte[] rest = destination.store().read(gain.key(SegmentKey.title(newest)));
             if (rest != null) {
                 live.files.addRest(track, rest);
             }
@@ -447,7 +449,7 @@ public final class LiveStream {
     /** The last of these indexes, unless the origins have lost it. */
     static @Nullable TitleIndex readIndex(Destination destination, Map<Integer, Long> newest) throws IOException {
         Long key = newest.get(TrackLayout.INDEX_TRACK);
-        byte[] bytes = key == null ? null : destination.read(key);
+        byte[] bytes = key == null ? null : destination.store().read(key);
         return bytes == null ? null : TitleIndex.fromBytes(bytes);
     }
 
@@ -506,7 +508,7 @@ public final class LiveStream {
         int id = listing().title().id();
         if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(source.segmentMs())) {
             long askedMs = env.calendar().millis();
-            Long newest = destination.newest(id).get(TrackLayout.INDEX_TRACK);
+            Long newest = destination.store().newest(id).get(TrackLayout.INDEX_TRACK);
             nowMs += Math.max(0, env.calendar().millis() - askedMs); // Or the wait would pass for the next silence.
             if (newest != null && SegmentKey.sequence(newest) >= offeredIndexes) {
                 throw new Superseded();
@@ -526,14 +528,14 @@ public final class LiveStream {
 
     private void put(Destination destination, SequencedMap<Long, byte[]> segments) throws IOException {
         if (!isListed) {
-            destination.putUnlisted(segments);
+            destination.store().putUnlisted(segments);
             return;
         }
         try {
-            destination.put(segments, term);
+            destination.store().put(segments, term);
         } catch (BadInput refused) {
             for (var segment : segments.entrySet()) {
-                byte[] stored = destination.read(segment.getKey());
+                byte[] stored = destination.store().read(segment.getKey());
                 if (stored != null && !Arrays.equals(stored, segment.getValue())) {
                     throw new Superseded();
                 }
@@ -555,7 +557,7 @@ public final class LiveStream {
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
         for (long key : oldest.values()) {
             if (SegmentKey.sequence(key) > 0) {
-                destination.trim(SegmentKey.title(key), SegmentKey.track(key), SegmentKey.sequence(key));
+                destination.store().trim(SegmentKey.title(key), SegmentKey.track(key), SegmentKey.sequence(key));
             }
         }
     }

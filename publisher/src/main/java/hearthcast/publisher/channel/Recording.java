@@ -9,8 +9,8 @@ import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.read.Reference;
-import hearthcast.publisher.upload.Destination;
 import hearthcast.publisher.upload.EditionPart;
+import hearthcast.publisher.upload.EditionStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -124,14 +124,14 @@ final class Recording {
     }
 
     /** Whether the encoder has all of it, and more than the origins do. */
-    boolean gainsByReplacement(Destination destination) throws IOException {
+    boolean gainsByReplacement(EditionStore store) throws IOException {
         if (!met.containsAll(marks)) {
             // What a leap dropped is kept for a while, and may be another encoder's.
             return hasLeapt && met.containsAll(listed) && met.size() > listed.size();
         }
         Set<Long> held = new HashSet<>();
         for (int id : keys.stream().map(SegmentKey::title).distinct().toList()) {
-            held.addAll(destination.stock(id));
+            held.addAll(store.stock(id));
         }
         return !held.containsAll(keys) || met.size() > listed.size();
     }

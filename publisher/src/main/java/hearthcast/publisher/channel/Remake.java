@@ -81,7 +81,7 @@ final class Remake {
         if (!recording.isPartOf(whole.recording())) {
             throw new BadInput("the encoder does not have all of it, with the same keys and maps");
         }
-        destination.list(whole.described(), new Predecessor(recording.edition()));
+        destination.catalogue().list(whole.described(), new Predecessor(recording.edition()));
         notices.accept(name + "'s recording now has all that the encoder lists, in a new edition");
         return false;
     }
@@ -90,7 +90,7 @@ final class Remake {
         notices.accept(name + "'s recording stays as it is, without what it lacks: " + cause.getMessage());
         try {
             if (edition >= 0) {
-                destination.discard(edition);
+                destination.catalogue().discard(edition);
             }
         } catch (IOException | BadInput _) {
             // It is left as an unfinished upload is.

@@ -1,6 +1,6 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionFence;
 import hearthcast.server.control.Predecessor;
 import java.io.IOException;
 import java.util.Set;
@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * needs to, and the takeover itself still works while control is down. Thread-safe.
  */
 final class Rivals {
-    private final Destination destination;
+    private final EditionFence fence;
     private final Set<Integer> counted = ConcurrentHashMap.newKeySet();
     private final Set<Integer> claimed = ConcurrentHashMap.newKeySet();
     private final Set<Integer> written = ConcurrentHashMap.newKeySet();
 
-    Rivals(Destination destination) {
-        this.destination = destination;
+    Rivals(EditionFence fence) {
+        this.fence = fence;
     }
 
     /** On return this publisher may claim the edition. Its first publisher always may. */
@@ -35,7 +35,7 @@ final class Rivals {
             if (claimed.contains(edition)) {
                 counted.add(edition);
             } else {
-                destination.standDown(edition);
+                fence.standDown(edition);
             }
         }
     }
@@ -48,7 +48,7 @@ final class Rivals {
 
     private synchronized void count(int edition) throws IOException {
         if (!counted.contains(edition)) {
-            destination.standBy(edition);
+            fence.standBy(edition);
             counted.add(edition);
         }
     }
@@ -66,13 +66,13 @@ final class Rivals {
     Predecessor ifUncontested(int edition) throws IOException {
         // Once a standby has written, the first publisher stands by in turn, and is not counted.
         int harmless = counted.contains(edition) && !written.contains(edition) ? 1 : 0;
-        return destination.standbys(edition) > harmless ? null : new Predecessor(edition, harmless);
+        return fence.standbys(edition) > harmless ? null : new Predecessor(edition, harmless);
     }
 
     /** Null unless nobody can have written the edition after the publisher of this term, whose encoder's segments may then go on so. */
     @Nullable
     Predecessor ifLastWriter(int edition, int term) throws IOException {
         Predecessor alone = ifUncontested(edition);
-        return alone == null && destination.closeToClaims(edition, term) ? new Predecessor(edition) : alone;
+        return alone == null && fence.closeToClaims(edition, term) ? new Predecessor(edition) : alone;
     }
 }

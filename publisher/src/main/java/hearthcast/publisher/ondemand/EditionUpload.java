@@ -121,7 +121,7 @@ public final class EditionUpload {
     public Title publish(Edition edition, String name) throws IOException, InterruptedException {
         totalBytes.addAndGet(bytes(edition.parts()));
         Title title = new Job(edition, name).run();
-        destination.awaitPlayers();
+        destination.catalogue().awaitPlayers();
         return title;
     }
 
@@ -140,15 +140,17 @@ public final class EditionUpload {
                 results.add(resultOf(result));
             }
         }
-        destination.awaitPlayers();
+        destination.catalogue().awaitPlayers();
         return results;
     }
 
     /** Whether the origins are sure to keep every segment of the edition under this id. It reads none of them. */
     public boolean isStored(Edition edition, int id) throws InterruptedIOException {
         try {
-            Set<Long> stock = outage == null && !destination.isInDoubt(id)
-                    ? (oneCopy ? destination.stock(id) : destination.safeStock(id))
+            Set<Long> stock = outage == null && !destination.catalogue().isInDoubt(id)
+                    ? (oneCopy
+                            ? destination.store().stock(id)
+                            : destination.store().safeStock(id))
                     : Set.of();
             return edition.parts().stream().allMatch(part -> stock.contains(EditionPart.key(id, part)));
         } catch (InterruptedIOException e) {
@@ -168,7 +170,7 @@ public final class EditionUpload {
             return stamp;
         }
         try {
-            return outage == null ? stamp + " " + destination.linksVersion(id) : null;
+            return outage == null ? stamp + " " + destination.store().linksVersion(id) : null;
         } catch (InterruptedIOException e) {
             throw e;
         } catch (IOException e) {
@@ -226,7 +228,7 @@ public final class EditionUpload {
             if (inPlace && access == null) {
                 throw new BadInput("only a package whose segments have HTTP URLs can be served in place");
             }
-            Title current = destination.current(name);
+            Title current = destination.catalogue().current(name);
             unchanged = current != null && isSameAs(current);
             if (current != null && unchanged) {
                 if (!wasSafe && !sendToEach(current.id())) {
@@ -234,26 +236,27 @@ public final class EditionUpload {
                 }
                 return current;
             }
-            int id = destination.begin(name, fingerprint(), inPlace);
+            int id = destination.catalogue().begin(name, fingerprint(), inPlace);
             send(id);
             // A commit that fails may still have happened, so from here on nothing is discarded.
-            Title title = new Title(id, name, edition.tracks(), false, 0, 0).withNonce(destination.nonce(id));
-            destination.list(title);
+            Title title = new Title(id, name, edition.tracks(), false, 0, 0)
+                    .withNonce(destination.catalogue().nonce(id));
+            destination.catalogue().list(title);
             return title;
         }
 
         private boolean isSameAs(Title current) throws IOException, InterruptedException {
             if (current.live()
                     || !edition.hasTracksOf(current)
-                    || destination.isInPlace(current.id()) != inPlace
-                    || destination.isInDoubt(current.id())) {
+                    || destination.catalogue().isInPlace(current.id()) != inPlace
+                    || destination.catalogue().isInDoubt(current.id())) {
                 return false;
             }
             int id = current.id();
             Stocktake stock = takeStock(id);
             wasSafe = isSafe(id, stock);
             long indexKey = SegmentKey.of(id, TrackLayout.INDEX_TRACK, 0);
-            byte[] index = destination.read(indexKey);
+            byte[] index = destination.store().read(indexKey);
             boolean keepsIndex = edition.isStatedBy(current, index);
             Queue<List<SourceLink>> links = new ConcurrentLinkedQueue<>();
             boolean isSame = agree(stock)
@@ -268,14 +271,14 @@ public final class EditionUpload {
             links.removeIf(List::isEmpty);
             while (isSame && access != null && !links.isEmpty()) {
                 List<SourceLink> some = links.remove();
-                destination.link(id, some, access, !links.isEmpty(), listener::onTrouble);
+                destination.store().link(id, some, access, !links.isEmpty(), listener::onTrouble);
             }
             if (isSame && access != null) {
                 relinks = true;
                 Stocktake linked = takeStock(id);
                 wasSafe = isSafe(id, linked);
                 if (oneCopy && !lacking(id, linked::enoughHold).isEmpty()) {
-                    destination.requireLinks(id);
+                    destination.catalogue().requireLinks(id);
                 }
             }
             return isSame;
@@ -298,10 +301,10 @@ public final class EditionUpload {
                 }
             } catch (InterruptedIOException e) {
                 Thread.interrupted();
-                destination.discard(id, e);
+                destination.catalogue().discard(id, e);
                 throw new InterruptedException();
             } catch (InterruptedException | BadInput e) {
-                destination.discard(id, e);
+                destination.catalogue().discard(id, e);
                 throw e;
             }
         }
@@ -375,15 +378,17 @@ public final class EditionUpload {
             AtomicLong told = new AtomicLong();
             List<SourceLink> links = takeLinks(id, batch, segments);
             if (access != null && !links.isEmpty()) {
-                destination.link(id, links, access, false, listener::onTrouble);
+                destination.store().link(id, links, access, false, listener::onTrouble);
             }
-            destination.upload(
-                    segments,
-                    arrived -> {
-                        long reached = Math.clamp(arrived, told.get(), size);
-                        count(reached - told.getAndSet(reached));
-                    },
-                    listener::onTrouble);
+            destination
+                    .store()
+                    .upload(
+                            segments,
+                            arrived -> {
+                                long reached = Math.clamp(arrived, told.get(), size);
+                                count(reached - told.getAndSet(reached));
+                            },
+                            listener::onTrouble);
             count(size - told.get());
             return true;
         }
@@ -398,8 +403,15 @@ public final class EditionUpload {
             }
             List<SourceLink> links = takeLinks(id, batch, segments);
             try {
-                destination.supply(
-                        origin, id, segments, links, Objects.requireNonNullElse(access, SourceAccess.NONE), isNeeded);
+                destination
+                        .store()
+                        .supply(
+                                origin,
+                                id,
+                                segments,
+                                links,
+                                Objects.requireNonNullElse(access, SourceAccess.NONE),
+                                isNeeded);
                 return true;
             } catch (InterruptedIOException e) {
                 throw e;
@@ -418,7 +430,8 @@ public final class EditionUpload {
                 }
             }
             places.putAll(locations);
-            List<SourceLink> links = locations.isEmpty() ? List.of() : destination.signLinks(segments, locations);
+            List<SourceLink> links =
+                    locations.isEmpty() ? List.of() : destination.store().signLinks(segments, locations);
             segments.keySet().removeAll(locations.keySet());
             return links;
         }
@@ -428,14 +441,17 @@ public final class EditionUpload {
         }
 
         private Stocktake takeStock(int id) throws IOException {
-            Stocktake stock = destination.hashes(
-                    edition.parts().stream()
-                            .map(part -> EditionPart.key(id, part))
-                            .toList(),
-                    listener::onTrouble);
+            Stocktake stock = destination
+                    .store()
+                    .hashes(
+                            edition.parts().stream()
+                                    .map(part -> EditionPart.key(id, part))
+                                    .toList(),
+                            listener::onTrouble);
             return access == null || !relinks
                     ? stock
-                    : stock.narrowed(places.keySet(), destination.linked(id, places, access, listener::onTrouble));
+                    : stock.narrowed(
+                            places.keySet(), destination.store().linked(id, places, access, listener::onTrouble));
         }
 
         private List<EditionPart> lacking(int id, LongPredicate isHeld) {

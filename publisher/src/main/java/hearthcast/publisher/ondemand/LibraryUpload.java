@@ -63,7 +63,7 @@ public final class LibraryUpload {
 
     private void add(String name, Edition edition) throws IOException {
         String stamp = edition.stamp();
-        Title current = destination.current(name);
+        Title current = destination.catalogue().current(name);
         if (current != null
                 && stamps.vouchesFor(current, upload.withLinks(stamp, current.id()))
                 && upload.isStored(edition, current.id())) {

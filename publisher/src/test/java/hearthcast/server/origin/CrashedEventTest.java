@@ -33,8 +33,8 @@ class CrashedEventTest {
             LiveChannel channel =
                     new LiveChannel(destination, "tv", Input.of(folder.resolve("tv/v.m3u8")), 0, false, _ -> {});
             eventually("it is on air", () -> poll(channel) == State.PUBLISHING);
-            int first = destination.currentNow("tv").id();
-            destination.standBy(first);
+            int first = destination.catalogue().currentNow("tv").id();
+            destination.fence().standBy(first);
             for (int origin = 0; origin < 2; origin++) {
                 cluster.stop(origin);
                 try (var files = Files.walk(cluster.data(origin, ""))) {
@@ -48,7 +48,7 @@ class CrashedEventTest {
             eventually(
                     "it goes on",
                     () -> poll(channel) == State.PUBLISHING
-                            && destination.currentNow("tv").id() != first);
+                            && destination.catalogue().currentNow("tv").id() != first);
             assertThat(index(destination).playlists().get("v.m3u8")).doesNotContain("\n0.ts");
 
             append("#EXT-X-ENDLIST\n");
@@ -61,7 +61,7 @@ class CrashedEventTest {
                     .files()
                     .get("0.ts")
                     .getFirst()
-                    .key(destination.currentNow("tv").id());
+                    .key(destination.catalogue().currentNow("tv").id());
             assertThat(cluster.file(0, start)).exists();
             assertThat(cluster.file(1, start)).exists();
         }
@@ -77,8 +77,9 @@ class CrashedEventTest {
     }
 
     private static TitleIndex index(ClusterDestination destination) throws IOException {
-        int edition = destination.currentNow("tv").id();
-        return TitleIndex.fromBytes(destination.read(destination.newest(edition).get(TrackLayout.INDEX_TRACK)));
+        int edition = destination.catalogue().currentNow("tv").id();
+        return TitleIndex.fromBytes(
+                destination.store().read(destination.store().newest(edition).get(TrackLayout.INDEX_TRACK)));
     }
 
     private void encode(int number) throws IOException {

@@ -166,7 +166,7 @@ class HungOriginTest {
 
             try (OriginClient standby = OriginClient.open(cluster.dir);
                     var _ = hang(cluster.data(0, "segments/terms/" + id))) {
-                assertTimeout(BEFORE_THE_CALL_ENDS, () -> standby.claim(id));
+                assertTimeout(BEFORE_THE_CALL_ENDS, () -> standby.fence().claim(id));
             }
         }
     }
@@ -184,7 +184,7 @@ class HungOriginTest {
                 assertTimeout(BEFORE_THE_CALL_ENDS, () -> {
                     assertThat(standby.newest(id)).containsValue(index);
                     assertThat(standby.newest(id)).containsValue(index);
-                    assertThat(standby.claim(id)).isNull();
+                    assertThat(standby.fence().claim(id)).isNull();
                 });
             }
         }
@@ -238,7 +238,7 @@ class HungOriginTest {
 
             Future<Claim> claim;
             try (var _ = hang(cluster.data(0, "segments/terms/" + id))) {
-                claim = caller.submit(() -> standby.claim(id));
+                claim = caller.submit(() -> standby.fence().claim(id));
                 Thread.sleep(3_500); // An upload would have left it by now.
             }
 
@@ -257,7 +257,7 @@ class HungOriginTest {
             try (OriginClient publisher = OriginClient.open(cluster.dir)) {
                 publisher.put(List.of(cluster.sign(key)));
                 try (var _ = hang(cluster.data(0, "segments/terms/" + id))) {
-                    var _ = caller.submit(() -> publisher.claim(id));
+                    var _ = caller.submit(() -> publisher.fence().claim(id));
                     cluster.awaitProblem(0, "has not returned");
 
                     try (OriginClient standby = OriginClient.open(cluster.dir)) {

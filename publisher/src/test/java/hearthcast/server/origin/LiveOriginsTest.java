@@ -64,7 +64,7 @@ class LiveOriginsTest {
         int tv = list();
         eventually("it is claimed", () -> {
             publisher.putUnlisted(List.of(cluster.sign(SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0))));
-            return publisher.claim(tv) != null;
+            return publisher.fence().claim(tv) != null;
         });
         long key = SegmentKey.of(tv, TrackLayout.FIRST_MEDIA_TRACK, 0);
         List<Segment> late = List.of(cluster.sign(key));
@@ -117,13 +117,13 @@ class LiveOriginsTest {
     @Test
     void keepersDoNotSpeakForAnEditionThatTheyKnowToBeReplaced() throws Exception {
         int tv = list();
-        eventually("both answer", () -> publisher.isCurrentAtAllKeepers(tv));
+        eventually("both answer", () -> publisher.fence().isCurrentAtAllKeepers(tv));
 
         int next = list();
         cluster.awaitDirectory(0);
 
-        assertThat(publisher.isCurrentAtAllKeepers(tv)).isFalse();
-        eventually("both speak for the next", () -> publisher.isCurrentAtAllKeepers(next));
+        assertThat(publisher.fence().isCurrentAtAllKeepers(tv)).isFalse();
+        eventually("both speak for the next", () -> publisher.fence().isCurrentAtAllKeepers(next));
     }
 
     @Test
@@ -147,7 +147,7 @@ class LiveOriginsTest {
                 Files.readAllBytes(cluster.data(0, CLEAN_STOP)), Files.readAllBytes(cluster.data(1, CLEAN_STOP)));
         cluster.startBoth();
         try (OriginClient standby = OriginClient.open(cluster.dir)) {
-            eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && standby.claim(tv) != null);
+            eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && standby.fence().claim(tv) != null);
         }
         for (int origin = 0; origin < 2; origin++) {
             cluster.stop(origin);
@@ -175,37 +175,41 @@ class LiveOriginsTest {
     @Test
     void aStandbyCanTellACleanRestartFromACrash() throws Exception {
         int tv = onAir();
-        assertThat(publisher.areRestarting(tv)).isFalse();
+        assertThat(publisher.fence().areRestarting(tv)).isFalse();
         cluster.stop(0);
         cluster.stop(1);
         cluster.start(0);
         publisher = cluster.reopen(publisher, tv);
-        eventually("it is seen to restart", () -> publisher.areRestarting(tv));
-        assertThat(publisher.haveCrashed(tv)).isFalse();
+        eventually("it is seen to restart", () -> publisher.fence().areRestarting(tv));
+        assertThat(publisher.fence().haveCrashed(tv)).isFalse();
 
         cluster.stop(0);
         Files.delete(cluster.data(0, CLEAN_STOP));
         cluster.start(0);
         publisher = cluster.reopen(publisher, tv);
-        assertThat(publisher.areRestarting(tv)).isFalse();
-        eventually("it is seen to have crashed", () -> publisher.haveCrashed(tv));
+        assertThat(publisher.fence().areRestarting(tv)).isFalse();
+        eventually("it is seen to have crashed", () -> publisher.fence().haveCrashed(tv));
     }
 
     @Test
     void oneOriginThatVouchesRulesOutEarlierAndLaterClaims() throws Exception {
         int tv = onAir();
-        eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && publisher.claim(tv) != null);
+        eventually(
+                "it is claimed",
+                () -> failureOfIndex(tv, 2) == null && publisher.fence().claim(tv) != null);
         cluster.stop(1);
 
-        assertThat(publisher.closeToClaims(tv, 0)).isFalse();
-        assertThat(publisher.closeToClaims(tv, 1)).isTrue();
+        assertThat(publisher.fence().closeToClaims(tv, 0)).isFalse();
+        assertThat(publisher.fence().closeToClaims(tv, 1)).isTrue();
         assertThatThrownBy(() -> cluster.admin.send(
                         cluster.origin(0), "PUT", OriginRoutes.TERM + "?term=2&title=" + tv, new byte[0]))
                 .hasMessageEndingWith("is going on in a new edition");
         cluster.stop(0);
         cluster.start(0);
         publisher = cluster.reopen(publisher, tv);
-        assertThat(publisher.closeToClaims(tv, 1)).as("its disk may be old").isFalse();
+        assertThat(publisher.fence().closeToClaims(tv, 1))
+                .as("its disk may be old")
+                .isFalse();
     }
 
     private int onAir() throws Exception {

@@ -65,7 +65,7 @@ class ManyOriginsTest {
         others = all.stream().filter(origin -> !keepers.contains(origin)).toList();
         eventually("it is claimed", () -> {
             publisher.putUnlisted(List.of(cluster.sign(index(0))));
-            return publisher.claim(tv) != null;
+            return publisher.fence().claim(tv) != null;
         });
         Track track = new Track(600, TwoOrigins.SEGMENT_BYTES, 4_000, 0, Track.NONE);
         cluster.control.commit(new Title(tv, "tv", List.of(track, track, track), true, 0, 0));
@@ -110,7 +110,7 @@ class ManyOriginsTest {
         eventually("it has the window", () -> holds(added, index(0)));
         upload(added, index(1), 1);
 
-        eventually("it is claimed again", () -> publisher.claim(tv) != null);
+        eventually("it is claimed again", () -> publisher.fence().claim(tv) != null);
         assertThat(cluster.admin
                         .get(left, OriginRoutes.TERM + "?title=" + tv, Fence.Word.class)
                         .term())
@@ -120,7 +120,7 @@ class ManyOriginsTest {
             return !holds(left, index(0));
         });
         cluster.stop(left.index());
-        assertThat(publisher.claim(tv)).isNull();
+        assertThat(publisher.fence().claim(tv)).isNull();
     }
 
     @Test
@@ -131,11 +131,11 @@ class ManyOriginsTest {
         cluster.stop(past.index());
         cluster.start(past.index());
         publisher = cluster.reopen(publisher, tv);
-        assertThat(publisher.claim(tv)).isNull();
+        assertThat(publisher.fence().claim(tv)).isNull();
 
         eventually("it is claimed again", () -> {
             upload(keepers.getFirst(), index(1), 1);
-            return publisher.claim(tv) != null;
+            return publisher.fence().claim(tv) != null;
         });
         assertThat(cluster.admin.get(past, widening, Fence.Word.class).term()).isEqualTo(2);
     }
@@ -144,12 +144,14 @@ class ManyOriginsTest {
     void aChannelWhoseKeepersAreAllGoneIsSentToANewEdition() throws Exception {
         keepers.forEach(keeper -> cluster.stop(keeper.index()));
 
-        eventually("it finds them gone", () -> publisher.lacksKeepers(tv));
+        eventually("it finds them gone", () -> publisher.fence().lacksKeepers(tv));
         assertThatThrownBy(() -> publisher.putInTerm(List.of(cluster.sign(index(1))), 1))
                 .isInstanceOf(TermUnknown.class);
-        eventually("a standby finds it lost", () -> publisher.newest(tv).isEmpty() && publisher.claim(tv) == null);
+        eventually(
+                "a standby finds it lost",
+                () -> publisher.newest(tv).isEmpty() && publisher.fence().claim(tv) == null);
         assertThat(publisher.isLost(tv)).as("a long past is given up").isFalse();
-        assertThat(publisher.haveCrashed(tv))
+        assertThat(publisher.fence().haveCrashed(tv))
                 .as("a standby spares the publisher a leap")
                 .isTrue();
     }

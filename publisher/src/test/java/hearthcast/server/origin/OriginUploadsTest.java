@@ -281,11 +281,11 @@ class OriginUploadsTest {
         int shared = publish(edition(2, 1), "shared", () -> {}).id();
         publish(edition(3, 1), "shared", () -> {});
         try (ClusterDestination late = new ClusterDestination(cluster.dir, cluster.control)) {
-            late.discard(shared);
+            late.catalogue().discard(shared);
             assertThat(cluster.control.listing().pageOf(shared).replaced()).containsKey(shared);
 
             cluster.control.unpublish("shared");
-            late.discard(shared);
+            late.catalogue().discard(shared);
             assertThat(cluster.control.listing().pageOf(shared).purged()).doesNotContain(shared);
         }
     }
@@ -372,10 +372,10 @@ class OriginUploadsTest {
             assertThat(summary(id)).isEqualTo(before);
 
             long first = SegmentKey.of(id, MEDIA, 0);
-            Segment moved =
-                    Signer.of(cluster.dir.manifestSigningKey()).sign(first, destination.nonce(id), files.get("0.ts"));
+            Segment moved = Signer.of(cluster.dir.manifestSigningKey())
+                    .sign(first, destination.catalogue().nonce(id), files.get("0.ts"));
             SourceLink link = new SourceLink(moved.manifest(), new Location(base.resolve("new/0.ts"), 0));
-            origins.link(id, access(base, "new"), List.of(link), true);
+            origins.links().link(id, access(base, "new"), List.of(link), true);
             assertThat(cluster.play(first)).isEqualTo(files.get("0.ts"));
             assertThat(cluster.play(first + 150)).isEqualTo(files.get("150.ts"));
 
@@ -410,8 +410,11 @@ class OriginUploadsTest {
             run.call();
             assertThat(summary(id)).isEqualTo(first);
 
-            origins.replaceHeaders(
-                    cluster.origin(0), List.of(id), access(base, "wrong").headers());
+            origins.links()
+                    .replaceHeaders(
+                            cluster.origin(0),
+                            List.of(id),
+                            access(base, "wrong").headers());
             run.call();
             assertThat(summary(id).permit().access().headers())
                     .isEqualTo(access(base, "right").headers());
@@ -503,7 +506,7 @@ class OriginUploadsTest {
                         .iterator()
                         .next()
                         .id();
-                assertThat(operator.replaceHeaders(
+                assertThat(operator.links().replaceHeaders(
                                 two.origin(1),
                                 List.of(id),
                                 access(base, "newer").headers()))

@@ -133,12 +133,12 @@ class OriginsTest {
         int match = publish("match", 2, true);
         int term = awaitClaim(match, 1, 0).term();
         cluster.stop(0);
-        assertThat(publisher.claim(match)).isNull();
+        assertThat(publisher.fence().claim(match)).isNull();
         publisher.putInTerm(List.of(cluster.sign(SegmentKey.of(match, 0, 2))), term);
 
         cluster.start(0);
         awaitCopies(0, SegmentKey.of(match, 0, 2));
-        assertThat(publisher.claim(match)).isNull();
+        assertThat(publisher.fence().claim(match)).isNull();
 
         assertThat(awaitClaim(match, 3, term).newest()).containsEntry(0, SegmentKey.of(match, 0, 3));
     }
@@ -510,14 +510,14 @@ class OriginsTest {
                 files.put("/" + key, content(key));
                 links.add(new SourceLink(cluster.sign(key).manifest(), new Location(base.resolve("" + key), 0)));
             }
-            publisher.link(id, token(base, "old"), links);
+            publisher.links().link(id, token(base, "old"), links);
             commit(id, "far", 70, false);
             eventually(
                     "the token is reported",
                     () -> cluster.tryToPlay(first) == null && problems().contains("HTTP status 403"));
 
             cluster.stopAndWipe(1);
-            publisher.link(id, token(base, "new"), links);
+            publisher.links().link(id, token(base, "new"), links);
             cluster.start(1);
             eventually("the links are repaired", () -> cluster.status(1).sum("origin_segments_repaired") >= 70);
             cluster.stop(0);
@@ -604,13 +604,13 @@ class OriginsTest {
     void aTakeoverBringsNoChannelBackThatWasUnpublishedMeanwhile() throws Exception {
         publish("gone", 1, true);
         try (ClusterDestination standby = new ClusterDestination(cluster.dir, cluster.control)) {
-            int id = standby.beginTakeover("gone");
-            Title seen = standby.currentNow("gone");
+            int id = standby.catalogue().beginTakeover("gone");
+            Title seen = standby.catalogue().currentNow("gone");
             cluster.control.unpublish("gone");
 
-            assertThatThrownBy(() -> standby.list(new Title(id, "gone", seen.tracks(), true, 0, 0)))
+            assertThatThrownBy(() -> standby.catalogue().list(new Title(id, "gone", seen.tracks(), true, 0, 0)))
                     .hasMessageContaining("unpublished");
-            assertThat(standby.currentNow("gone")).isNull();
+            assertThat(standby.catalogue().currentNow("gone")).isNull();
         }
     }
 
@@ -643,10 +643,12 @@ class OriginsTest {
             publisher = cluster.reopen(publisher, title.id());
 
             token.set("second");
-            assertThat(publisher.replaceHeaders(
-                            cluster.origin(1),
-                            List.of(title.id()),
-                            token(base, "second").headers()))
+            assertThat(publisher
+                            .links()
+                            .replaceHeaders(
+                                    cluster.origin(1),
+                                    List.of(title.id()),
+                                    token(base, "second").headers()))
                     .isOne();
 
             eventually("each origin serves it", () -> {
@@ -676,7 +678,7 @@ class OriginsTest {
                     files.put("/" + place + key, content(key));
                     links.add(new SourceLink(cluster.sign(key).manifest(), new Location(base.resolve(place + key), 0)));
                 }
-                publisher.link(id, token(base, "first"), links);
+                publisher.links().link(id, token(base, "first"), links);
                 if (place.equals("old")) {
                     commit(id, "far", 70, false);
                     cluster.awaitDirectory(1);
@@ -688,8 +690,12 @@ class OriginsTest {
             }
             files.keySet().removeIf(path -> path.startsWith("/old"));
             token.set("second");
-            publisher.replaceHeaders(
-                    cluster.origin(0), List.of(id), token(base, "second").headers());
+            publisher
+                    .links()
+                    .replaceHeaders(
+                            cluster.origin(0),
+                            List.of(id),
+                            token(base, "second").headers());
             cluster.stop(0);
 
             cluster.start(1);
@@ -742,7 +748,7 @@ class OriginsTest {
         AtomicReference<Claim> claim = new AtomicReference<>();
         eventually("both origins vouch for the title", () -> {
             publisher.putInTerm(List.of(cluster.sign(SegmentKey.of(title, 0, index))), term);
-            claim.set(publisher.claim(title));
+            claim.set(publisher.fence().claim(title));
             return claim.get() != null;
         });
         return claim.get();

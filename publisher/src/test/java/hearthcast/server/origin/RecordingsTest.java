@@ -221,13 +221,13 @@ class RecordingsTest {
                     .manifest();
             Function<String, List<SourceLink>> at = place -> List.of(new SourceLink(
                     manifest, new Location(origins.origin(0).metricsUri().resolve(place), 0)));
-            publisher.linkAt("origin-1", film, SourceAccess.NONE, at.apply("old"), true);
+            publisher.links().linkAt("origin-1", film, SourceAccess.NONE, at.apply("old"), true);
             origins.control.commit(
                     new Title(film, "film", List.of(new Track(600, 1_000, 1_000, 1, Track.NONE)), false, 0, 0));
             origins.heal();
             origins.cut(0);
             origins.cut(1);
-            publisher.linkAt("origin-0", film, SourceAccess.NONE, at.apply("new"), true);
+            publisher.links().linkAt("origin-0", film, SourceAccess.NONE, at.apply("new"), true);
 
             assertThatThrownBy(() -> origins.retire(List.of(0))).hasMessageContaining("has all of 'film'");
             origins.retire(List.of(1));

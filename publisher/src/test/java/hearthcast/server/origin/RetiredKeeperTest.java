@@ -22,7 +22,7 @@ class RetiredKeeperTest {
             long index = SegmentKey.of(tv, TrackLayout.INDEX_TRACK, 0);
             eventually("both vouch", () -> {
                 publisher.putUnlisted(List.of(cluster.sign(index)));
-                return publisher.claim(tv) != null;
+                return publisher.fence().claim(tv) != null;
             });
             ClusterSpec was = cluster.dir.spec();
             cluster.control.apply(new ClusterSpec(
@@ -32,13 +32,13 @@ class RetiredKeeperTest {
             standby.follow(cluster.control.listing());
 
             publisher.putInTerm(List.of(cluster.sign(index + 1)), 1);
-            assertThat(standby.claim(tv))
+            assertThat(standby.fence().claim(tv))
                     .as("it may be cut off with that origin")
                     .isNull();
 
             publisher.follow(cluster.control.listing());
             publisher.putInTerm(List.of(cluster.sign(index + 2)), 1);
-            assertThat(standby.claim(tv)).isEqualTo(new Claim(2, Map.of(TrackLayout.INDEX_TRACK, index + 2)));
+            assertThat(standby.fence().claim(tv)).isEqualTo(new Claim(2, Map.of(TrackLayout.INDEX_TRACK, index + 2)));
         }
     }
 }

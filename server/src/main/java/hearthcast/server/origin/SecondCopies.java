@@ -154,7 +154,7 @@ final class SecondCopies implements AutoCloseable {
         }
         onEach(stocks.byKeeper.keySet(), keeper -> {
             Set<Long> held = Objects.requireNonNull(stocks.byKeeper.get(keeper));
-            boolean serves = !watch.isIdle(keeper) && watch.writeMs(keeper) <= OriginClient.SLOW_WRITE.toMillis();
+            boolean serves = !watch.isIdle(keeper) && watch.writeMs(keeper) <= OriginCalls.SLOW_WRITE.toMillis();
             for (long key : fresh) {
                 if (serves || !isSafe(key, stocks)) {
                     supply(keeper, key, held, refused);
