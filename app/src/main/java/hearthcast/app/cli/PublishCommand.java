@@ -221,7 +221,9 @@ public final class PublishCommand extends OperatorCommand {
             throws IOException, InterruptedException {
         Map<String, List<String>> found = new LinkedHashMap<>();
         for (var title : Library.read(path, this::warn).entrySet()) {
-            found.put(TitleNames.among(one -> destination.catalogue().current(one) != null, title.getKey()), title.getValue());
+            found.put(
+                    TitleNames.among(one -> destination.catalogue().current(one) != null, title.getKey()),
+                    title.getValue());
         }
         tellOfNames(found.values().stream().flatMap(List::stream));
         ProgressBar bar = ProgressBar.on(err());

@@ -10,7 +10,7 @@ import hearthcast.client.hls.Uris;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.origin.OriginClient;
+import hearthcast.publisher.upload.OriginClient;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

@@ -25,9 +25,9 @@ import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.directory.DirectorySync;
-import hearthcast.server.origin.OriginClient;
 import hearthcast.server.origin.OriginProcess;
 import hearthcast.server.origin.SourceLink;
 import hearthcast.server.source.SourceAccess;
@@ -172,11 +172,12 @@ class KeyRotationTest {
             try (var _ = OriginProcess.start(dir, origin, dir.dataDir(origin), OriginProcess.Hooks.NONE)) {
                 origins.put(List.of(first.sign(SEGMENT, new byte[1_000])));
                 Location source = new Location(URI.create("http://127.0.0.1:0/unread"), 0);
-                origins.links().link(
-                        0,
-                        SourceAccess.NONE,
-                        List.of(new SourceLink(
-                                first.sign(SEGMENT + 1, new byte[9]).manifest(), source)));
+                origins.links()
+                        .link(
+                                0,
+                                SourceAccess.NONE,
+                                List.of(new SourceLink(
+                                        first.sign(SEGMENT + 1, new byte[9]).manifest(), source)));
                 cluster.control()
                         .load(List.of(
                                 new Title(0, "film", List.of(new Track(8, 1_000, 1_000, 2, Track.NONE)), false, 0, 0)));

@@ -15,7 +15,7 @@ import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.origin.TermUnknown;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -20,16 +20,15 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.upload.Claim;
 import hearthcast.publisher.upload.Destination;
 import hearthcast.publisher.upload.EditionCatalogue;
 import hearthcast.publisher.upload.EditionFence;
 import hearthcast.publisher.upload.EditionStore;
-
+import hearthcast.publisher.upload.Stocktake;
+import hearthcast.publisher.upload.Superseded;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.control.Predecessor;
-import hearthcast.server.origin.Claim;
-import hearthcast.server.origin.Stocktake;
-import hearthcast.server.origin.Superseded;
-import hearthcast.server.origin.TermUnknown;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -57,7 +56,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */
-public final class MemoryCluster implements Destination, EditionCatalogue, EditionStore, EditionFence, SegmentFetcher, AutoCloseable {
+public final class MemoryCluster
+        implements Destination, EditionCatalogue, EditionStore, EditionFence, SegmentFetcher, AutoCloseable {
     /** That of a box with 1 GB of memory. */
     private static final long HEAP_BYTES = 256 << 20;
 

@@ -12,7 +12,7 @@ import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.origin.TermUnknown;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,8 +2,8 @@ package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
 import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.Superseded;
 import hearthcast.server.control.Predecessor;
-import hearthcast.server.origin.Superseded;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;

@@ -8,8 +8,6 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Predecessor;
-import hearthcast.server.origin.OriginClient;
-import hearthcast.server.origin.Superseded;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;

@@ -5,7 +5,6 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.directory.Listing;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.ControlClient;
-import hearthcast.server.origin.OriginClient;
 import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.time.Duration;

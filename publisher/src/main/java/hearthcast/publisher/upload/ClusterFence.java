@@ -2,8 +2,6 @@ package hearthcast.publisher.upload;
 
 import hearthcast.client.directory.Publication;
 import hearthcast.server.control.ControlClient;
-import hearthcast.server.origin.Claim;
-import hearthcast.server.origin.OriginFence;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

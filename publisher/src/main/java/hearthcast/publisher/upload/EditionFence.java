@@ -1,6 +1,5 @@
 package hearthcast.publisher.upload;
 
-import hearthcast.server.origin.Claim;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

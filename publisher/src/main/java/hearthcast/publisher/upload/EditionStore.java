@@ -3,7 +3,6 @@ package hearthcast.publisher.upload;
 import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.server.origin.SourceLink;
-import hearthcast.server.origin.Stocktake;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import java.io.IOException;
@@ -25,8 +24,8 @@ public interface EditionStore {
      * Signs and stores contents by segment key. Durable on return, and safe to repeat. It waits out no failure.
      *
      * @param term that of a {@link EditionFence#claim}, or 0 for an edition's first publisher
-     * @throws hearthcast.server.origin.Superseded if there has been a later claim
-     * @throws hearthcast.server.origin.TermUnknown if that cannot be told
+     * @throws Superseded if there has been a later claim
+     * @throws TermUnknown if that cannot be told
      */
     void put(SequencedMap<Long, byte[]> segments, int term) throws IOException;
 

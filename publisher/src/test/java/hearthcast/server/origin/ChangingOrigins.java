@@ -19,6 +19,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.directory.Keepers;

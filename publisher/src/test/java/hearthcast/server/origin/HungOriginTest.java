@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTimeout;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.upload.Claim;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.Closeable;
 import java.nio.channels.FileChannel;

@@ -14,6 +14,9 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.publisher.upload.OriginClient;
+import hearthcast.publisher.upload.Superseded;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -147,7 +150,9 @@ class LiveOriginsTest {
                 Files.readAllBytes(cluster.data(0, CLEAN_STOP)), Files.readAllBytes(cluster.data(1, CLEAN_STOP)));
         cluster.startBoth();
         try (OriginClient standby = OriginClient.open(cluster.dir)) {
-            eventually("it is claimed", () -> failureOfIndex(tv, 2) == null && standby.fence().claim(tv) != null);
+            eventually(
+                    "it is claimed",
+                    () -> failureOfIndex(tv, 2) == null && standby.fence().claim(tv) != null);
         }
         for (int origin = 0; origin < 2; origin++) {
             cluster.stop(origin);

@@ -14,6 +14,8 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.upload.OriginClient;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.directory.Keepers;
 import hearthcast.transport.media.SegmentCodec;
 import hearthcast.transport.media.Signer;

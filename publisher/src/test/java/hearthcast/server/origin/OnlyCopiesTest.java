@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.upload.OriginClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

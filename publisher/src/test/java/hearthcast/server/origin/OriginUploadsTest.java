@@ -22,6 +22,7 @@ import hearthcast.publisher.ondemand.LibraryUpload;
 import hearthcast.publisher.ondemand.Stamps;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.ClusterDestination;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.control.ControlBackup;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
@@ -506,10 +507,11 @@ class OriginUploadsTest {
                         .iterator()
                         .next()
                         .id();
-                assertThat(operator.links().replaceHeaders(
-                                two.origin(1),
-                                List.of(id),
-                                access(base, "newer").headers()))
+                assertThat(operator.links()
+                                .replaceHeaders(
+                                        two.origin(1),
+                                        List.of(id),
+                                        access(base, "newer").headers()))
                         .isOne();
             }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.upload.Claim;
+import hearthcast.publisher.upload.OriginClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

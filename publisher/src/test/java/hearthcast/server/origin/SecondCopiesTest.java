@@ -10,6 +10,8 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.upload.ClusterDestination;
+import hearthcast.publisher.upload.OriginClient;
+import hearthcast.publisher.upload.Spool;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.Signer;
 import hearthcast.transport.media.TestSegments;

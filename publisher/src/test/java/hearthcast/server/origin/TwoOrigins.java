@@ -14,6 +14,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.publisher.ondemand.InPlaceFiles;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.TestCluster;

@@ -39,14 +39,14 @@ import java.util.stream.Stream;
  * origin may be late to hear that they have changed. It only grows, and travels with every copy and confirmation. A past keeper
  * gets no more indexes, and a retired one cannot answer, so the keepers' {@link Roll} speaks for them.
  */
-final class Fence {
+public final class Fence {
     private static final int RUNS_KEPT = 8;
 
     /** How the refusal of an earlier term ends. */
-    static final String OVERTAKEN = " has been taken over by another publisher";
+    public static final String OVERTAKEN = " has been taken over by another publisher";
 
     /** What the answer says when the term cannot be confirmed. */
-    static final String UNCONFIRMED = " may have been taken over before this origin restarted";
+    public static final String UNCONFIRMED = " may have been taken over before this origin restarted";
 
     /**
      * An origin's word on an edition.
@@ -57,7 +57,7 @@ final class Fence {
      * @param runs see {@link #runs}
      * @param started like {@code retired}, from the {@link Roll} of its last index, if that was of this term
      */
-    record Word(
+    public record Word(
             int term,
             boolean vouches,
             int origins,

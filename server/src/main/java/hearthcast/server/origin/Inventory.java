@@ -28,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  * @param hasEnded whether the edition's publisher wrote no later index
  * @param listed the keys of its files' segments. A channel that was taken over in a new edition lists some of earlier ones.
  */
-record Inventory(boolean hasEnded, Set<Long> listed) {
-    static final Inventory NONE = new Inventory(false, Set.of());
+public record Inventory(boolean hasEnded, Set<Long> listed) {
+    public static final Inventory NONE = new Inventory(false, Set.of());
 
     /** An origin's word on a title. It {@code isSure} if no other origin can hold the only copy of a later index. */
     record Report(Inventory inventory, boolean isSure) {}
 
     /** Null unless it is an index that this version reads. */
-    static @Nullable Inventory of(@Nullable Segment signed) {
+    public static @Nullable Inventory of(@Nullable Segment signed) {
         if (signed == null) {
             return null;
         }
@@ -99,13 +99,13 @@ record Inventory(boolean hasEnded, Set<Long> listed) {
     }
 
     /** The keys that had left its window, and that its publisher may have deleted. */
-    Predicate<Long> slidOut() {
+    public Predicate<Long> slidOut() {
         Map<Integer, Long> oldest =
                 listed.stream().collect(Collectors.toMap(SegmentKey::rendition, key -> key, Math::min));
         return key -> key < oldest.getOrDefault(SegmentKey.rendition(key), key);
     }
 
-    Set<Integer> editions() {
+    public Set<Integer> editions() {
         return listed.stream().map(SegmentKey::title).collect(Collectors.toSet());
     }
 }

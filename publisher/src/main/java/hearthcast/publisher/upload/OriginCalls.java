@@ -1,9 +1,10 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Pause;
 import hearthcast.server.directory.Keepers;
+import hearthcast.server.origin.OriginWatch;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

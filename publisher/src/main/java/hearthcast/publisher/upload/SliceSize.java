@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
@@ -15,6 +15,14 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.Keepers;
+import hearthcast.server.origin.Fence;
+import hearthcast.server.origin.Intake;
+import hearthcast.server.origin.Inventory;
+import hearthcast.server.origin.KnownRuns;
+import hearthcast.server.origin.OriginAddresses;
+import hearthcast.server.origin.OriginRoutes;
+import hearthcast.server.origin.OriginWatch;
+import hearthcast.server.origin.OtherOrigins;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,9 +1,12 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
 import hearthcast.server.directory.Keepers;
+import hearthcast.server.origin.Fence;
+import hearthcast.server.origin.OriginRoutes;
+import hearthcast.server.origin.OriginWatch;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Collections;

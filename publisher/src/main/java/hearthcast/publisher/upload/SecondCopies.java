@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
@@ -8,6 +8,10 @@ import hearthcast.client.directory.Listing;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.Keepers;
+import hearthcast.server.origin.Inventory;
+import hearthcast.server.origin.OriginRoutes;
+import hearthcast.server.origin.OriginWatch;
+import hearthcast.server.origin.OtherOrigins;
 import hearthcast.transport.media.SegmentCodec;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import hearthcast.client.directory.Listing;
 import hearthcast.core.catalog.SegmentKey;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The live segments that a publisher still answers for: in its heap, or in a folder, where they outlast it. Publishers may share
  * the folder, since a file goes only when nobody needs it. Thread-safe, and {@link #add} never waits for the disk.
  */
-final class Spool {
+public final class Spool {
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
 
     /** The encoder or a server may need the same disk. */
@@ -45,12 +45,12 @@ final class Spool {
     /** Null until it is needed, since the folder may be one that cannot be made. */
     private volatile @Nullable SegmentFiles files;
 
-    Spool(Path folder, long mostHeapBytes) {
+    public Spool(Path folder, long mostHeapBytes) {
         this.folder = folder;
         this.mostHeapBytes = mostHeapBytes;
     }
 
-    synchronized void add(Segment segment) {
+    public synchronized void add(Segment segment) {
         long key = SegmentCodec.key(segment);
         if (keys.add(key)) {
             inHeap.put(key, segment);
@@ -70,20 +70,19 @@ final class Spool {
         }
     }
 
-    synchronized List<Long> keys() {
+    public synchronized List<Long> keys() {
         return List.copyOf(keys);
     }
 
     /** Null if it has been forgotten, or its file has gone. */
-    @Nullable
-    Segment read(long key) {
+    public @Nullable Segment read(long key) {
         Segment segment = fromHeap(key);
         SegmentFiles disk = files;
         return segment != null || disk == null ? segment : disk.read(key);
     }
 
     /** Moves these to the disk, as far as that takes them. */
-    void save(List<Long> some) {
+    public void save(List<Long> some) {
         try {
             for (long key : some) {
                 Segment segment = fromHeap(key);
@@ -103,7 +102,7 @@ final class Spool {
         }
     }
 
-    void forget(LongPredicate unneeded) {
+    public void forget(LongPredicate unneeded) {
         SegmentFiles disk = files;
         for (long key : drop(unneeded)) {
             try {

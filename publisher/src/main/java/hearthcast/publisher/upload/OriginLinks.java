@@ -1,7 +1,10 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
+import hearthcast.server.origin.Links;
+import hearthcast.server.origin.OriginRoutes;
+import hearthcast.server.origin.SourceLink;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import java.io.IOException;

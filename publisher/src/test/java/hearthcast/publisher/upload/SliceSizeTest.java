@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

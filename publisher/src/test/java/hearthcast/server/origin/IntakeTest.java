@@ -11,6 +11,7 @@ import hearthcast.common.process.Resources;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
 import hearthcast.transport.media.TestSegments;

@@ -1,4 +1,4 @@
-package hearthcast.server.origin;
+package hearthcast.publisher.upload;
 
 import java.util.Map;
 

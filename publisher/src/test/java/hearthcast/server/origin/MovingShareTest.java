@@ -12,6 +12,7 @@ import hearthcast.common.tls.Tls;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.upload.OriginClient;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.scheduler.SchedulerProcess;
