@@ -11,3 +11,6 @@
 **A way not taken.** Asking for the top playlist every few seconds makes the home ask a scheduler each time, which the dashboard would show as viewing. The page looks only when the homes' directory has changed.
 
 **Tests.** The two of successors in `PlayerPageTest`.
+
+**DASH, later.** The page shows an MPD to hls.js as playlists, and read the MPD again for each rung that the player first used. After a replacement that gave the new video at the old position.
+Those reads now name the edition of the first. `aReplacedDashTitleIsFinished...` fetched segments of both editions without that.

@@ -129,8 +129,11 @@ export function playlistLoader(onUnplayable) {
     const periods = periodsOf(mpd, url);
     const [own, fragment] = asked.split("#");
     const updates = mpd.querySelector(":scope > Location")?.textContent;
+    // hls.js loads a rung's playlist when it first needs it, and by then the title's name may mean another video.
+    const edition = /hearthcast-edition=[\w.-]+/.exec(text);
+    const again = updates ? new URL(updates, url).href : edition ? `${own}${own.includes("?") ? "&" : "?"}${edition}` : own;
     const lines = fragment ? await mediaPlaylist(mpd, periods, ...fragment.split("-"), numbers[fragment] ??= new Map())
-      : masterPlaylist(periods.at(-1), updates ? new URL(updates, url).href : own);
+      : masterPlaylist(periods.at(-1), again);
     return ["#EXTM3U", ...lines.filter(Boolean)].join("\n");
   }
   return class extends Hls.DefaultConfig.loader {

@@ -33,6 +33,13 @@ class PlayerPageTest {
     private static final List<String> ASSETS = List.of(
             "/hearthcast/app/demo", "/hearthcast/server/dashboard", "/META-INF/resources/webjars/hls.js/1.4.12/dist");
 
+    private static final String MPD = """
+            <MPD type="static" mediaPresentationDuration="PT60S"><Period><AdaptationSet mimeType="video/mp4" codecs="avc1.4d401e">
+              <SegmentTemplate duration="2" startNumber="0" media="$RepresentationID$/$Number%02d$.m4s?hearthcast-edition=EDITION"/>
+              <Representation id="144p" bandwidth="50000"><SegmentTemplate initialization="144p/init_2.mp4?hearthcast-edition=EDITION"/></Representation>
+              <Representation id="360p" bandwidth="200000"><SegmentTemplate initialization="360p/init_0.mp4?hearthcast-edition=EDITION"/></Representation>
+            </AdaptationSet></Period></MPD>""";
+
     private final Map<String, byte[]> sample = new ConcurrentHashMap<>();
     private volatile String source = REFUSE;
     private volatile int edition = 1;
@@ -86,6 +93,34 @@ class PlayerPageTest {
             tab.awaitText("#trouble", "this is the new one");
             tab.awaitText("#arrivals tbody", "^0\\d\\.m4s");
             assertThat(firstSegments).containsEntry(2, "360p/00.m4s");
+        }
+    }
+
+    @Test
+    void aReplacedDashTitleIsFinishedThoughThePlayerChangesRung() throws Exception {
+        source = "peer";
+        try (Tab tab = new Tab(scratch)) {
+            tab.open(origin + "/index.html?play=film/360p/index.m3u8");
+            tab.awaitText("#arrivals", "peer");
+            tab.evaluate("""
+                    const { loadSource } = Hls.prototype;
+                    Hls.prototype.loadSource = function (url) {
+                      window.hls = this;
+                      this.on(Hls.Events.MANIFEST_PARSED, () => { this.startLevel = this.loadLevel = 0; });
+                      return loadSource.call(this, url);
+                    };
+                    document.querySelector('form input').value = 'film/film.mpd';
+                    document.querySelector('form').requestSubmit()""");
+            tab.awaitText("#arrivals tbody", "144p/\\d\\d\\.m4s");
+
+            edition = 2;
+            tab.awaitText("#trouble", "The new one plays after the end");
+            tab.evaluate("hls.currentLevel = 1; document.querySelector('video').currentTime = 40; ''");
+            tab.awaitText("#arrivals tbody", "360p/[12]\\d\\.m4s");
+            assertThat(firstSegments).containsOnlyKeys(1);
+
+            tab.evaluate("document.querySelector('video').currentTime = 59");
+            tab.awaitText("#trouble", "this is the new one");
         }
     }
 
@@ -171,7 +206,10 @@ class PlayerPageTest {
         String file = exchange.getRequestURI().getPath().split("/", 3)[2];
         Matcher named = Pattern.compile("hearthcast-edition=(\\d)")
                 .matcher(exchange.getRequestURI().toString());
-        if (!named.find()) {
+        boolean isNamed = named.find();
+        if (file.endsWith(".mpd")) {
+            send(exchange, 200, MPD.replace("EDITION", isNamed ? named.group(1) : "" + edition).getBytes(UTF_8));
+        } else if (!isNamed) {
             String playlist = new String(sample.get(file), UTF_8).replace(".m4s", ".m4s?hearthcast-edition=" + edition);
             send(exchange, 200, playlist.getBytes(UTF_8));
         } else if (Integer.parseInt(named.group(1)) < oldestEdition) {
