@@ -1,4 +1,6 @@
 package hearthcast.box;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import hearthcast.common.io.DurableFiles;
 
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -365,6 +367,34 @@ class RolesTest {
                     "both have reported",
                     () -> quiet.status(quiet.scheduler()).sum(Played.BYTES, "central") == 350_000);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aBoxCountsItsWritesAsTheKernelDoes() throws Exception {
+        assumeTrue(Files.exists(Path.of("/proc/self/io")), "this kernel does not count");
+        BoxSettings settings = new BoxSettings(
+                cluster.dir().joinFile(),
+                folder.resolve("writer"),
+                null,
+                Addresses.LOOPBACK,
+                null,
+                Addresses.toSocket(Addresses.LOOPBACK),
+                new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED));
+        try (BoxProcess box = BoxProcess.start(settings)) {
+            Path journal = Files.createFile(folder.resolve("writer/journal"));
+            for (int receipt = 0; receipt < 20; receipt++) {
+                DurableFiles.append(journal, new byte[100]);
+            }
+
+            double before = writtenByKernel();
+            String counted = metrics(box).replaceFirst("(?s).*\nhearthcast_box_disk_written_bytes_total (\\S+).*", "$1");
+            assertThat(Double.parseDouble(counted)).isBetween(before, writtenByKernel());
+        }
+    }
+
+    private static double writtenByKernel() throws IOException {
+        return Double.parseDouble(Files.readString(Path.of("/proc/self/io")).replaceFirst("(?s).*\nwrite_bytes: (\\d+).*", "$1"));
     }
 
     @Test
