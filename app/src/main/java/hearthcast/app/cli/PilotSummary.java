@@ -44,11 +44,11 @@ final class PilotSummary {
                 new ArrayList<>(List.of("\nPlayed, as homes have told the schedulers since those started:"));
         for (String source : List.of("peer", "central", "fallback")) {
             double bytes = played.applyAsDouble(source);
-            lines.add("  from %-12s %,12.1f MB  %5.1f%%"
+            lines.add("  from %-12s %,12.1f MB  %5.1f%%%s"
                     .formatted(
-                            source.equals("peer") ? "peers" : source, bytes / 1e6, 100 * bytes / Math.max(1, fetched)));
+                            source.equals("peer") ? "peers" : source, bytes / 1e6, 100 * bytes / Math.max(1, fetched), upTo(servers, source)));
         }
-        lines.add("  from %-12s %,12.1f MB".formatted("own caches", played.applyAsDouble("cache") / 1e6));
+        lines.add("  from %-12s %,12.1f MB%s".formatted("own caches", played.applyAsDouble("cache") / 1e6, upTo(servers, "cache")));
         double handovers = sum(servers, Played.HANDOVERS);
         if (handovers > 0) {
             lines.add(
@@ -59,5 +59,12 @@ final class PilotSummary {
                 .formatted(sum(servers, "origin_egress_bytes") / 1e6));
         lines.add("  The directory has taken %,.1f MB more.".formatted(sum(servers, "directory_egress_bytes") / 1e6));
         return lines;
+    }
+
+    private static String upTo(Collection<ServerStatus> servers, String source) {
+        double unconfirmed = sum(servers, Played.BYTES + Played.UNCONFIRMED, source);
+        return unconfirmed == 0
+                ? ""
+                : "  (up to %,.1f MB with unconfirmed reports)".formatted((sum(servers, Played.BYTES, source) + unconfirmed) / 1e6);
     }
 }

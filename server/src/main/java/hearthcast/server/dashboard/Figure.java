@@ -28,6 +28,7 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             rate("scheduler_asks_first"),
             new Figure(Played.BYTES, Kind.SLOW_RATE, "source"),
             new Figure(Played.BYTES, Kind.TOTAL, "source").as("total_"),
+            new Figure(Played.BYTES + Played.UNCONFIRMED, Kind.TOTAL, "source").as("total_"),
             new Figure(Played.HANDOVERS, Kind.TOTAL).as("total_"),
             rate("scheduler_answers_lowered"),
             rate("scheduler_asks_unmet_last_resort"),

@@ -386,6 +386,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private void servePlayed(Listener listener, AdminServer admin) {
         Played played = new Played();
         played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
+        played.reportUnconfirmedTo(admin.metrics());
         PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
         listener.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
             Played.Report report = request.json(Played.Report.class);

@@ -71,11 +71,14 @@ function drawSavings(all, f) {
   const bytes = (source) => f[`total_scheduler_played_bytes.${source}`];
   const size = (amount) => (amount >= 1e9 ? number(amount / 1e9, " GB") : number(amount / 1e6, " MB"));
   const share = (source) => `${percent(bytes(source) / (bytes("peer") + bytes("central") + bytes("fallback")))} of the three`;
+  const unconfirmed = (source) => f[`total_scheduler_played_bytes_unconfirmed.${source}`];
+  const from = (label, source, note = share(source)) => tile(label, size(bytes(source)),
+    unconfirmed(source) > 0 ? `${note}; up to ${size(bytes(source) + unconfirmed(source))} with unconfirmed reports` : note);
   const handovers = f.total_scheduler_fallback_handovers;
   $("#savings").replaceChildren(
-    tile("From peers", size(bytes("peer")), share("peer")),
-    tile("From central", size(bytes("central")), share("central")),
-    tile("From the fallback", size(bytes("fallback")),
+    from("From peers", "peer"),
+    from("From central", "central"),
+    from("From the fallback", "fallback",
       handovers > 0 ? `and whatever followed ${number(handovers)} manifests sent there` : share("fallback")),
     tile("All that servers sent", size(all.total_origin_egress_bytes + (all.total_directory_egress_bytes ?? 0)),
       "with filling caches and the directory, since they started"));
