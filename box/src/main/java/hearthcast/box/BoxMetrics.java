@@ -52,7 +52,8 @@ final class BoxMetrics {
         host.directory().played().reportTo(metrics, "viewer_bytes", "viewer_fallback_handovers");
         host.directory().reportTo(metrics);
         if (DiskWear.isKnown()) {
-            metrics.counter("box_disk_written_bytes", "Bytes written to disk, by the kernel's count.", DiskWear::writtenBytes);
+            metrics.counter(
+                    "box_disk_written_bytes", "Bytes written to disk, by the kernel's count.", DiskWear::writtenBytes);
         }
         decisionGauge("p50", 0.5);
         decisionGauge("p99", 0.99);

@@ -32,15 +32,13 @@ final class HostClock extends Clock {
     }
 
     /** The JDK knows every way of setting a zone, but looks only when it has no default. */
-    static ZoneId askHost() {
-        synchronized (TimeZone.class) {
-            TimeZone before = TimeZone.getDefault();
-            System.clearProperty("user.timezone");
-            TimeZone.setDefault(null);
-            ZoneId found = ZoneId.systemDefault();
-            TimeZone.setDefault(before);
-            return found;
-        }
+    static synchronized ZoneId askHost() {
+        TimeZone before = TimeZone.getDefault();
+        System.clearProperty("user.timezone");
+        TimeZone.setDefault(null);
+        ZoneId found = ZoneId.systemDefault();
+        TimeZone.setDefault(before);
+        return found;
     }
 
     @Override

@@ -1,11 +1,10 @@
 package hearthcast.box;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import hearthcast.common.io.DurableFiles;
 
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.BadInput;
 import hearthcast.box.gateway.GatewaySettings;
@@ -19,6 +18,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Played;
 import hearthcast.client.example.SaveTrack;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.SegmentKey;
@@ -388,13 +388,15 @@ class RolesTest {
             }
 
             double before = writtenByKernel();
-            String counted = metrics(box).replaceFirst("(?s).*\nhearthcast_box_disk_written_bytes_total (\\S+).*", "$1");
+            String counted =
+                    metrics(box).replaceFirst("(?s).*\nhearthcast_box_disk_written_bytes_total (\\S+).*", "$1");
             assertThat(Double.parseDouble(counted)).isBetween(before, writtenByKernel());
         }
     }
 
     private static double writtenByKernel() throws IOException {
-        return Double.parseDouble(Files.readString(Path.of("/proc/self/io")).replaceFirst("(?s).*\nwrite_bytes: (\\d+).*", "$1"));
+        return Double.parseDouble(
+                Files.readString(Path.of("/proc/self/io")).replaceFirst("(?s).*\nwrite_bytes: (\\d+).*", "$1"));
     }
 
     @Test

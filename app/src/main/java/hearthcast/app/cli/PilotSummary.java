@@ -46,9 +46,13 @@ final class PilotSummary {
             double bytes = played.applyAsDouble(source);
             lines.add("  from %-12s %,12.1f MB  %5.1f%%%s"
                     .formatted(
-                            source.equals("peer") ? "peers" : source, bytes / 1e6, 100 * bytes / Math.max(1, fetched), upTo(servers, source)));
+                            source.equals("peer") ? "peers" : source,
+                            bytes / 1e6,
+                            100 * bytes / Math.max(1, fetched),
+                            upTo(servers, source)));
         }
-        lines.add("  from %-12s %,12.1f MB%s".formatted("own caches", played.applyAsDouble("cache") / 1e6, upTo(servers, "cache")));
+        lines.add("  from %-12s %,12.1f MB%s"
+                .formatted("own caches", played.applyAsDouble("cache") / 1e6, upTo(servers, "cache")));
         double handovers = sum(servers, Played.HANDOVERS);
         if (handovers > 0) {
             lines.add(
@@ -65,6 +69,7 @@ final class PilotSummary {
         double unconfirmed = sum(servers, Played.BYTES + Played.UNCONFIRMED, source);
         return unconfirmed == 0
                 ? ""
-                : "  (up to %,.1f MB with unconfirmed reports)".formatted((sum(servers, Played.BYTES, source) + unconfirmed) / 1e6);
+                : "  (up to %,.1f MB with unconfirmed reports)"
+                        .formatted((sum(servers, Played.BYTES, source) + unconfirmed) / 1e6);
     }
 }

@@ -208,7 +208,11 @@ class PlayerPageTest {
                 .matcher(exchange.getRequestURI().toString());
         boolean isNamed = named.find();
         if (file.endsWith(".mpd")) {
-            send(exchange, 200, MPD.replace("EDITION", isNamed ? named.group(1) : "" + edition).getBytes(UTF_8));
+            send(
+                    exchange,
+                    200,
+                    MPD.replace("EDITION", isNamed ? named.group(1) : "" + edition)
+                            .getBytes(UTF_8));
         } else if (!isNamed) {
             String playlist = new String(sample.get(file), UTF_8).replace(".m4s", ".m4s?hearthcast-edition=" + edition);
             send(exchange, 200, playlist.getBytes(UTF_8));

@@ -42,7 +42,8 @@ final class Responder {
     Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, Reloaders reloaders) {
         this.reloaders = reloaders;
         this.pilot = pilot;
-        admission = new Admission(settings.origins(), settings.hosts());
+        admission = new Admission(
+                settings.origins(), settings.hosts(), new HomeNetwork(settings.networks(), HomeNetwork::ofThisHost));
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
         titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, System::nanoTime);

@@ -142,6 +142,7 @@ public final class MemoryCluster
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         List.of(Browser.ORIGIN),
                         List.of("tv.home"),
+                        List.of(),
                         HEAP_BYTES),
                 this,
                 new Pilot(fallbacks::get, () -> isLeftOut, played));

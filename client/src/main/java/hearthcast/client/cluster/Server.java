@@ -97,9 +97,11 @@ public record Server(
         return Hosts.resolve(host, onPort);
     }
 
-    /** Where to bind a port that only servers and operators use. */
+    /** Where to bind a port that only servers and operators use. All addresses include those of the family that it is called by. */
     public InetSocketAddress listenPrivatelyAt(int onPort) {
-        return Hosts.resolve(bind.isEmpty() ? host : bind, onPort);
+        boolean needsIpv6 =
+                bind.equals("0.0.0.0") && Hosts.lookUp(host).stream().limit(1).anyMatch(Inet6Address.class::isInstance);
+        return Hosts.resolve(needsIpv6 ? "::" : bind.isEmpty() ? host : bind, onPort);
     }
 
     /** Where to bind a port that homes use. One socket can serve both IPv4 and IPv6 only on all addresses. */

@@ -73,6 +73,8 @@ public final class Played {
     }
 
     /**
+     * What a home has played since its last one.
+     *
      * @param number the same in a repeat
      * @param ageMs 0 but for a repeat
      * @param editions replaced ones that were played from the home's own cache
@@ -157,11 +159,15 @@ public final class Played {
         report(unconfirmed, help, metrics, BYTES + UNCONFIRMED, HANDOVERS + UNCONFIRMED);
     }
 
-    private static void report(AtomicLongArray amounts, String note, Metrics metrics, String bytes, String handovers, String... labels) {
+    private static void report(
+            AtomicLongArray amounts, String note, Metrics metrics, String bytes, String handovers, String... labels) {
         for (Count count : Count.values()) {
             if (count == Count.HANDOVERS) {
                 metrics.counter(
-                        handovers, "Requests sent to the fallback whose bytes are unknown." + note, () -> (double) amounts.get(count.ordinal()), labels);
+                        handovers,
+                        "Requests sent to the fallback whose bytes are unknown." + note,
+                        () -> (double) amounts.get(count.ordinal()),
+                        labels);
             } else {
                 String[] all = Stream.concat(Stream.of(labels), Stream.of("source", count.label()))
                         .toArray(String[]::new);
@@ -171,7 +177,8 @@ public final class Played {
     }
 
     boolean hasNews() {
-        return IntStream.range(0, reported.length()).anyMatch(count -> totals.get(count) != reported.get(count) || unconfirmed.get(count) > 0)
+        return IntStream.range(0, reported.length())
+                        .anyMatch(count -> totals.get(count) != reported.get(count) || unconfirmed.get(count) > 0)
                 || unanswered.values().stream().anyMatch(old -> !old.isDoubted.get());
     }
 
@@ -190,7 +197,10 @@ public final class Played {
         doubts.values().removeIf(amount -> amount == 0);
         editions.removeIf(id -> !listing.isReplaced(id));
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
-        if (inUse.isEmpty() && doubts.isEmpty() && news.values().stream().noneMatch(amount -> amount > 0) && !hasMovedTo(scheduler)) {
+        if (inUse.isEmpty()
+                && doubts.isEmpty()
+                && news.values().stream().noneMatch(amount -> amount > 0)
+                && !hasMovedTo(scheduler)) {
             return true;
         }
         Report report = new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false);
@@ -294,7 +304,8 @@ public final class Played {
         if (!mac.useHomeKey(keyring, report.epoch, report.home)
                 || seal(mac, body) != seal
                 || keyring.isRevoked(report.home)
-                || Stream.concat(report.counts.values().stream(), report.unconfirmed.values().stream()).anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
+                || Stream.concat(report.counts.values().stream(), report.unconfirmed.values().stream())
+                        .anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
             throw new BadInput("this is no report from an enrolled home");
         }
         if (report.number <= 0) {

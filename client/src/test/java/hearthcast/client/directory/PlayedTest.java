@@ -1,14 +1,14 @@
 package hearthcast.client.directory;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.admin.Metrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.common.io.Json;
 import hearthcast.common.tls.Authority;
@@ -124,7 +124,8 @@ class PlayedTest {
     void aRestartedSchedulerCountsNoRepeatOfWhatItsLastStartMayHaveCounted(boolean isDoubtedElsewhere) {
         Played counted = new Played();
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 7L);
-        var repeat = new Played.Report(1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere);
+        var repeat = new Played.Report(
+                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere);
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);
@@ -135,8 +136,11 @@ class PlayedTest {
     void aReportOfTheLastReleaseCountsAndAnOlderOneIsRefusedByName() {
         Played counted = new Played();
         String report = "{\"home\":1,\"epoch\":0,\"counts\":{\"PEER\":7},\"editions\":[]%s}";
-        collect(counted, report.formatted(",\"number\":9,\"ageMs\":0,\"tallies\":[]").getBytes(UTF_8));
-        assertThatThrownBy(() -> collect(counted, report.formatted("").getBytes(UTF_8))).hasMessageContaining("before 0.6.0");
+        collect(
+                counted,
+                report.formatted(",\"number\":9,\"ageMs\":0,\"tallies\":[]").getBytes(UTF_8));
+        assertThatThrownBy(() -> collect(counted, report.formatted("").getBytes(UTF_8)))
+                .hasMessageContaining("before 0.6.0");
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 7L);
     }
 

@@ -11,6 +11,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.Hosts;
+import hearthcast.common.io.Listening;
 import hearthcast.common.tls.Tls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,7 +78,7 @@ public final class Listener implements AutoCloseable {
             refusals.put(refusal, new LongAdder());
         }
         try {
-            server.bind(address, BACKLOG);
+            server.bind(Listening.only(address), BACKLOG);
         } catch (IOException e) {
             server.stop(0);
             throw new BadInput(
