@@ -104,20 +104,6 @@
     </resources>
     <plugins>
       <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- A drill sizes its load by the machine's cores, so nothing may run beside it. -->
-          <execution>
-            <id>whole-machine</id>
-            <goals><goal>test</goal></goals>
-            <configuration>
-              <groups>whole-machine</groups>
-              <forkCount>1</forkCount>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <archive>

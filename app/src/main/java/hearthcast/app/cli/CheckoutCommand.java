@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Unmatched;
 
 /** Commands that the checkout's launcher carries out itself. They are here for the help. */
 abstract class CheckoutCommand implements Runnable {
@@ -17,13 +16,23 @@ abstract class CheckoutCommand implements Runnable {
         throw new BadInput("that command needs the sources; run it with ./hearthcast in a checkout");
     }
 
-    @Command(
-            name = "test",
-            description = "In a checkout, runs the formatter check, the static checks and all tests.",
-            footer = "%nFurther arguments go to Maven, as in: ./hearthcast test -Dtest=CreditTest")
+    @Command(name = "test", description = "In a checkout, runs the formatter check, the static checks and all tests.")
     static final class Test extends CheckoutCommand {
-        @Unmatched
-        List<String> forMaven = new ArrayList<>();
+        @Option(
+                names = "--quick",
+                description = "Only the short tests of the cores and the viewer library. Needs only the JDK and Maven.")
+        boolean quick;
+
+        @Option(names = "--repeat", paramLabel = "N", description = "Runs each test N times, side by side.")
+        int repeat = 1;
+
+        @Option(names = "--record-times", description = "Rewrites suite/times.tsv, by which the tests are spread.")
+        boolean recordTimes;
+
+        @Parameters(
+                paramLabel = "NAME",
+                description = "Only these modules, classes or Class#method, with no static checks.")
+        List<String> names = new ArrayList<>();
     }
 
     @Command(name = "release", description = "In a checkout, makes an archive that runs without Java installed.")

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 @Tag("real-time")
-@Tag("whole-machine")
+@Tag("drill")
 class DrillCrashTest {
     @Test
     void aServerThatEndsByItselfFailsTheDrill(@TempDir Path folder) throws Exception {

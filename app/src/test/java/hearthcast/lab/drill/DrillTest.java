@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Tag("real-time")
-@Tag("whole-machine")
+@Tag("drill")
 class DrillTest {
     private String scenario = "scenarios/drill/two-crashes.toml";
     private final StringWriter output = new StringWriter();

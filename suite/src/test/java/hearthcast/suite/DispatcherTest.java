@@ -1,0 +1,70 @@
+package hearthcast.suite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.suite.Dispatcher.Start;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DispatcherTest {
+    @Test
+    void everyJobRunsOnceAndNoneOnTheCoresOfOneThatIsHeldToRealTime() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            int cores = 1 + random.nextInt(40);
+            boolean canPin = random.nextInt(4) > 0;
+            List<Job> jobs = IntStream.range(0, 1 + random.nextInt(80))
+                    .mapToObj(n -> new Job(
+                            "module" + n,
+                            List.of(),
+                            List.of(0, 0, 0, 0, 4, 9).get(random.nextInt(6)),
+                            new Cost(random.nextInt(100), random.nextInt(400))))
+                    .toList();
+            Dispatcher dispatcher =
+                    new Dispatcher(jobs, IntStream.range(0, cores).boxed().toList(), canPin);
+            List<Start> running = new ArrayList<>();
+            List<Job> ran = new ArrayList<>();
+
+            while (!dispatcher.isDone()) {
+                running.addAll(dispatcher.poll());
+                assertThat(running).as("seed %d", seed).isNotEmpty();
+                assertThat(running).extracting(Start::seat).doesNotHaveDuplicates();
+                for (Start own : running) {
+                    if (own.job().ownCores() > 0) {
+                        assertThat(own.cores())
+                                .hasSize(canPin ? Math.min(cores, own.job().ownCores()) : cores);
+                        assertThat(running)
+                                .filteredOn(other -> other.cores().stream().anyMatch(own.cores()::contains))
+                                .containsExactly(own);
+                    }
+                }
+                Start ended = running.remove(random.nextInt(running.size()));
+                dispatcher.onEnded(ended);
+                ran.add(ended.job());
+            }
+            assertThat(ran).containsExactlyInAnyOrderElementsOf(jobs);
+        }
+    }
+
+    @Test
+    void aLongClassIsSplitUnlessItsTestsAreTiedAndNoTestIsLeftOut() {
+        Cost minute = new Cost(60, 1);
+        Times times = new Times(Map.of("Long#a", minute, "Long#b", minute, "Story#a", minute, "Story#b", minute));
+        List<Unit> units = List.of(
+                new Unit("1", "Long", "a", false, 0),
+                new Unit("2", "Long", "b", false, 0),
+                new Unit("3", "Long", "unrecorded", false, 0),
+                new Unit("4", "Long", "timed", false, 4),
+                new Unit("5", "Story", "a", true, 0),
+                new Unit("6", "Story", "b", true, 0));
+
+        assertThat(Job.of("module", units, times))
+                .extracting(job ->
+                        String.join("", job.units().stream().map(Unit::id).toList()))
+                .containsExactlyInAnyOrder("1", "2", "3", "4", "56");
+    }
+}

@@ -1,0 +1,158 @@
+package hearthcast.suite;
+
+import hearthcast.suite.Dispatcher.Start;
+import hearthcast.suite.Result.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** Runs the tests of all modules from one queue. {@code ./hearthcast test} builds them, and starts this in the checkout. */
+final class Suite {
+    /** The quick form leaves out what takes longer. */
+    private static final double QUICK_S = 8;
+
+    private record Ended(Start start, Path log, long tookS, List<Result> results) {}
+
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Machine machine = new Machine();
+    private final Times times = Times.read();
+    private final long beganNs = System.nanoTime();
+    private final List<String> names = new ArrayList<>();
+    private boolean isQuick;
+    private boolean recordsTimes;
+    private int repeats = 1;
+
+    private Suite(String[] args) throws IOException {
+        for (String arg :
+                String.join(" ", args).replace("--repeat ", "--repeat=").split(" ")) {
+            switch (arg) {
+                case "" -> {}
+                case "--quick" -> isQuick = true;
+                case "--record-times" -> recordsTimes = true;
+                case String option
+                when option.matches("--repeat=[1-9]\\d{0,3}") ->
+                    repeats = Integer.parseInt(option.replace("--repeat=", ""));
+                default -> names.add(arg);
+            }
+        }
+        if (recordsTimes && args.length > 1) {
+            refuse("--record-times needs one run of every test");
+        }
+    }
+
+    public static void main(String[] args) throws Exception {
+        System.exit(new Suite(args).run() ? 0 : 1);
+    }
+
+    private boolean run() throws Exception {
+        Files.createDirectories(Machine.LOGS);
+        List<Job> jobs = jobs();
+        List<Result> results = runAll(jobs);
+        if (recordsTimes) {
+            Times.measured(jobs.stream().flatMap(job -> job.units().stream()).toList(), results)
+                    .write();
+        }
+        for (Result skip : only(Kind.SKIPPED, results)) {
+            System.out.printf(
+                    "SKIPPED %s: %s%n",
+                    skip.name(), skip.detail().lines().findFirst().orElse(""));
+        }
+        List<Result> failures = only(Kind.FAILED, results);
+        failures.forEach(failure -> System.out.println("ERROR " + failure.name()));
+        System.out.printf(
+                "%d passed, %d failed, %d skipped%n",
+                only(Kind.PASSED, results).size(),
+                failures.size(),
+                only(Kind.SKIPPED, results).size());
+        return failures.isEmpty();
+    }
+
+    private List<Job> jobs() throws IOException, InterruptedException, ExecutionException {
+        Map<String, Future<List<Unit>>> listed = new LinkedHashMap<>();
+        try (Stream<Path> folders = Files.list(Path.of(""))) {
+            folders.filter(folder -> Files.exists(folder.resolve("target/checks/test-classes")))
+                    .map(Path::toString)
+                    .forEach(module -> listed.put(module, threads.submit(() -> machine.list(module))));
+        }
+        List<Job> jobs = new ArrayList<>();
+        List<String> unmatched = new ArrayList<>(names);
+        for (var module : listed.entrySet()) {
+            List<Unit> chosen = new ArrayList<>();
+            for (Unit unit : module.getValue().get()) {
+                List<String> its = List.of(module.getKey(), unit.type(), unit.name());
+                unmatched.removeAll(its);
+                if ((names.isEmpty() || !Collections.disjoint(names, its)) && (!isQuick || isQuick(unit))) {
+                    chosen.add(unit);
+                }
+            }
+            Collections.nCopies(repeats, Job.of(module.getKey(), chosen, times)).forEach(jobs::addAll);
+        }
+        if (!unmatched.isEmpty()) {
+            refuse("no option, module, test class or Class#method is called " + String.join(" or ", unmatched));
+        }
+        if (names.isEmpty() && !isQuick) {
+            jobs.add(Job.LINT);
+        }
+        return jobs;
+    }
+
+    private boolean isQuick(Unit unit) {
+        return unit.ownCores() == 0 && times.cost(times.row(unit)).cpuS() < QUICK_S;
+    }
+
+    private List<Result> runAll(List<Job> jobs) throws IOException, InterruptedException, ExecutionException {
+        Dispatcher dispatcher = new Dispatcher(jobs, Machine.cores(), Machine.canPin());
+        CompletionService<Ended> ends = new ExecutorCompletionService<>(threads);
+        List<Result> results = new ArrayList<>();
+        int started = 0;
+        for (int done = 1; !dispatcher.isDone(); done++) {
+            for (Start start : dispatcher.poll()) {
+                Path log = Machine.LOGS.resolve(++started + ".log");
+                long startS = elapsedS();
+                ends.submit(() -> {
+                    List<Result> its = machine.run(start, log);
+                    return new Ended(start, log, elapsedS() - startS, its);
+                });
+            }
+            Ended ended = ends.take().get();
+            dispatcher.onEnded(ended.start());
+            results.addAll(ended.results());
+            System.err.printf(
+                    "%4d s  %d of %d  took %d s  %s%n",
+                    elapsedS(),
+                    done,
+                    jobs.size(),
+                    ended.tookS(),
+                    ended.start().job().name());
+            for (Result failure : only(Kind.FAILED, ended.results())) {
+                System.out.printf("ERROR %s (see %s): %s%n", failure.name(), ended.log(), failure.detail());
+            }
+        }
+        return results;
+    }
+
+    private long elapsedS() {
+        return (System.nanoTime() - beganNs) / 1_000_000_000;
+    }
+
+    private static List<Result> only(Kind kind, List<Result> results) {
+        return results.stream().filter(result -> result.kind() == kind).toList();
+    }
+
+    private static void refuse(String why) {
+        System.err.println("hearthcast: " + why);
+        System.exit(2);
+    }
+}
