@@ -7,7 +7,7 @@ record Cost(double wallS, double cpuS) {
     static final Cost NONE = new Cost(0, 0);
 
     static Cost parse(String text) {
-        String[] cells = text.split("\t");
+        String[] cells = text.split("\t", -1);
         return new Cost(Double.parseDouble(cells[0]), Double.parseDouble(cells[1]));
     }
 

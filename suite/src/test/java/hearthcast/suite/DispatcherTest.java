@@ -53,7 +53,8 @@ class DispatcherTest {
     @Test
     void aLongClassIsSplitUnlessItsTestsAreTiedAndNoTestIsLeftOut() {
         Cost minute = new Cost(60, 1);
-        Times times = new Times(Map.of("Long#a", minute, "Long#b", minute, "Story#a", minute, "Story#b", minute));
+        RecordedTimes times =
+                new RecordedTimes(Map.of("Long#a", minute, "Long#b", minute, "Story#a", minute, "Story#b", minute));
         List<Unit> units = List.of(
                 new Unit("1", "Long", "a", false, 0),
                 new Unit("2", "Long", "b", false, 0),

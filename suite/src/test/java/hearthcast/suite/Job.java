@@ -20,7 +20,7 @@ record Job(String module, List<Unit> units, int ownCores, Cost cost) {
     private static final double LEAST_LOAD = 0.5;
 
     /** Splits long classes, and gathers short ones. */
-    static List<Job> of(String module, List<Unit> units, Times times) {
+    static List<Job> of(String module, List<Unit> units, RecordedTimes times) {
         List<Job> jobs = new ArrayList<>();
         units.stream().collect(groupingBy(Unit::ownCores)).forEach((cores, alike) -> {
             List<Unit> gathered = new ArrayList<>();

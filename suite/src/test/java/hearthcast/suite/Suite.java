@@ -26,8 +26,8 @@ final class Suite {
     private record Ended(Start start, Path log, long tookS, List<Result> results) {}
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Machine machine = new Machine();
-    private final Times times = Times.read();
+    private final Launches launches = new Launches();
+    private final RecordedTimes times = RecordedTimes.read();
     private final long beganNs = System.nanoTime();
     private final List<String> names = new ArrayList<>();
     private boolean isQuick;
@@ -36,7 +36,7 @@ final class Suite {
 
     private Suite(String[] args) throws IOException {
         for (String arg :
-                String.join(" ", args).replace("--repeat ", "--repeat=").split(" ")) {
+                String.join(" ", args).replace("--repeat ", "--repeat=").split(" ", -1)) {
             switch (arg) {
                 case "" -> {}
                 case "--quick" -> isQuick = true;
@@ -57,11 +57,12 @@ final class Suite {
     }
 
     private boolean run() throws Exception {
-        Files.createDirectories(Machine.LOGS);
+        Files.createDirectories(Launches.LOGS);
         List<Job> jobs = jobs();
         List<Result> results = runAll(jobs);
         if (recordsTimes) {
-            Times.measured(jobs.stream().flatMap(job -> job.units().stream()).toList(), results)
+            RecordedTimes.measured(
+                            jobs.stream().flatMap(job -> job.units().stream()).toList(), results)
                     .write();
         }
         for (Result skip : only(Kind.SKIPPED, results)) {
@@ -84,7 +85,7 @@ final class Suite {
         try (Stream<Path> folders = Files.list(Path.of(""))) {
             folders.filter(folder -> Files.exists(folder.resolve("target/checks/test-classes")))
                     .map(Path::toString)
-                    .forEach(module -> listed.put(module, threads.submit(() -> machine.list(module))));
+                    .forEach(module -> listed.put(module, threads.submit(() -> launches.list(module))));
         }
         List<Job> jobs = new ArrayList<>();
         List<String> unmatched = new ArrayList<>(names);
@@ -113,16 +114,16 @@ final class Suite {
     }
 
     private List<Result> runAll(List<Job> jobs) throws IOException, InterruptedException, ExecutionException {
-        Dispatcher dispatcher = new Dispatcher(jobs, Machine.cores(), Machine.canPin());
+        Dispatcher dispatcher = new Dispatcher(jobs, Launches.cores(), Launches.canPin());
         CompletionService<Ended> ends = new ExecutorCompletionService<>(threads);
         List<Result> results = new ArrayList<>();
         int started = 0;
         for (int done = 1; !dispatcher.isDone(); done++) {
             for (Start start : dispatcher.poll()) {
-                Path log = Machine.LOGS.resolve(++started + ".log");
+                Path log = Launches.LOGS.resolve(++started + ".log");
                 long startS = elapsedS();
                 ends.submit(() -> {
-                    List<Result> its = machine.run(start, log);
+                    List<Result> its = launches.run(start, log);
                     return new Ended(start, log, elapsedS() - startS, its);
                 });
             }

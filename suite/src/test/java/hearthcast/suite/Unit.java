@@ -29,7 +29,7 @@ record Unit(String id, String type, String method, boolean isTied, int ownCores)
     }
 
     static Unit parse(String line) {
-        String[] cells = line.split("\t");
+        String[] cells = line.split("\t", -1);
         return new Unit(cells[0], cells[1], cells[2], Boolean.parseBoolean(cells[3]), Integer.parseInt(cells[4]));
     }
 

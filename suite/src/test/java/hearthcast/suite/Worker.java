@@ -107,7 +107,7 @@ final class Worker implements TestExecutionListener {
         }
         try {
             // Fields 14 to 17 of proc_pid_stat(5), in hundredths of a second.
-            String[] fields = Files.readString(STAT).split(" ");
+            String[] fields = Files.readString(STAT).split(" ", -1);
             return new Cost(
                     wallS,
                     Arrays.stream(fields, 13, 17).mapToLong(Long::parseLong).sum() / 100.0);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts processes on this machine's cores, from what Maven has built. */
-final class Machine {
+final class Launches {
     static final Path LOGS = Path.of("target/test-logs");
 
     private static final Path STATUS = Path.of("/proc/self/status");
@@ -26,8 +26,8 @@ final class Machine {
 
     private final Properties maven = new Properties();
 
-    Machine() throws IOException {
-        try (var text = Machine.class.getResourceAsStream("/maven.properties")) {
+    Launches() throws IOException {
+        try (var text = Launches.class.getResourceAsStream("/maven.properties")) {
             maven.load(text);
         }
     }
@@ -45,7 +45,7 @@ final class Machine {
         return Stream.of(Files.readString(STATUS)
                         .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1")
                         .split(","))
-                .map(range -> range.split("-"))
+                .map(range -> range.split("-", -1))
                 .flatMap(ends -> IntStream.rangeClosed(
                                 Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                         .boxed())

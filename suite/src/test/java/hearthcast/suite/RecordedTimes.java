@@ -11,25 +11,25 @@ import java.util.TreeMap;
  * What tests cost when last recorded: a row for each long method, and one for the rest of each class. It only orders and
  * spreads the work, so a stale row costs time and never a test.
  */
-record Times(Map<String, Cost> rows) {
+record RecordedTimes(Map<String, Cost> rows) {
     static final Path FILE = Path.of("suite/times.tsv");
 
     /** A method that takes less is not worth a JVM of its own. */
     private static final double LONG_S = 8;
 
     /** Long enough that a new class starts early, in case it is slow. */
-    private static final Cost UNKNOWN = new Cost(40, 20);
+    private static final Cost UNKNOWN = new Cost(40, 50);
 
-    static Times read() throws IOException {
+    static RecordedTimes read() throws IOException {
         Map<String, Cost> rows = new TreeMap<>();
         Files.readAllLines(FILE).stream()
                 .skip(1)
                 .map(line -> line.split("\t", 2))
                 .forEach(cells -> rows.put(cells[0], Cost.parse(cells[1])));
-        return new Times(rows);
+        return new RecordedTimes(rows);
     }
 
-    static Times measured(List<Unit> units, List<Result> results) {
+    static RecordedTimes measured(List<Unit> units, List<Result> results) {
         List<String> untied =
                 units.stream().filter(unit -> !unit.isTied()).map(Unit::name).toList();
         Map<String, Cost> all = new TreeMap<>();
@@ -46,7 +46,7 @@ record Times(Map<String, Cost> rows) {
                 rows.computeIfPresent(name.substring(0, name.indexOf('#')), (_, whole) -> whole.minus(cost));
             }
         });
-        return new Times(rows);
+        return new RecordedTimes(rows);
     }
 
     void write() throws IOException {
