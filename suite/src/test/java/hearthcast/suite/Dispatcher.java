@@ -37,7 +37,7 @@ final class Dispatcher {
         List<Start> starts = new ArrayList<>();
         for (var jobs = waiting.iterator(); jobs.hasNext() && running.size() < SEATS; ) {
             Job job = jobs.next();
-            List<Integer> cores = job.ownCores() > 0 ? ownCores(job) : sharedCores(job);
+            List<Integer> cores = job.ownCores() > 0 ? ownCores(job) : sharedCores();
             if (!cores.isEmpty()) {
                 jobs.remove();
                 running.add(new Start(job, freeSeat(), cores));
@@ -62,7 +62,7 @@ final class Dispatcher {
         return free.size() < needed ? List.of() : List.copyOf(free.subList(0, needed));
     }
 
-    private List<Integer> sharedCores(Job job) {
+    private List<Integer> sharedCores() {
         List<Integer> shared = new ArrayList<>(all);
         if (isWaiting(true)) {
             shared.removeAll(setAside);
