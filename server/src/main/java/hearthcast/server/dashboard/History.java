@@ -6,6 +6,7 @@ import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Played.Tally;
+import hearthcast.protocol.Times;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ final class History {
     /** A home that falls silent is missed if it has played within this time, by which all rates have forgotten it. */
     private static final long MISSED_FOR_NS = 2 * Readings.SLOW_WINDOW_NS;
 
+    /** Servers take a lower cap one by one, and may spend for a second what they had earned. */
+    private static final long CAP_SETTLES_NS = 1_500_000_000L;
+
     /** A smaller step up cures no shortage. */
     private static final double RAISE = 1.1;
 
@@ -47,6 +51,8 @@ final class History {
     private final Map<URI, String> regionsOfHomes = new HashMap<>();
     private final Deque<Frame> frames = new ArrayDeque<>();
     private List<ServerRow> servers = List.of();
+    private double cap;
+    private long loweredNs = Times.LONG_AGO;
 
     /** Processes are named by their metrics URLs. */
     History(ClusterSpec spec, List<URI> homes) {
@@ -59,6 +65,7 @@ final class History {
         Frame frame = new Frame(atMs, new HashMap<>(), new HashMap<>());
         List<ServerRow> rows = new ArrayList<>();
         shareWordOfSchedulers(answers);
+        long cappedForNs = followCap(atNs, answers, frame);
         boolean hasControl = canCommit(spec.controls(), answers);
         for (Server server : spec.servers()) {
             ServerStatus status = answers.get(server.metricsUri());
@@ -74,18 +81,16 @@ final class History {
                     problems.add("it has not heard control lately, and may be cut off");
                 }
                 rows.add(row(server, problems.isEmpty() ? state(status) : "unhealthy", String.join("; ", problems)));
-                own.add(atNs, status, totals(frame, server.region()));
+                own.add(atNs, cappedForNs, status, totals(frame, server.region()));
             }
             if (own.hasTotals()) {
                 totals(frame, server.region()).forEach(own::addTotalsTo);
             }
         }
         homes.forEach(home -> addHome(home, atNs, answers.get(home), frame));
-        statuses(spec.servers(), answers)
-                .filter(status -> status.has(CAP))
-                .max(Comparator.comparingDouble(status -> status.sum("directory_version")))
-                .ifPresent(newest -> frame.all.put(CAP, newest.sum(CAP)));
         frame.all.put("ledger_groups_stopped", (double) stoppedLedgerGroups(answers));
+        boolean isUnmeasured = !frame.all.containsKey("origin_egress_bytes");
+        frame.all.put("cap_just_lowered", isUnmeasured && cappedForNs < Readings.WINDOW_NS ? 1.0 : 0.0);
         frame.all.put("cap_lately_raised", wasCapLatelyRaised(frame) ? 1.0 : 0.0);
         servers = rows;
         frames.removeIf(earlier -> earlier.atMs >= atMs); // The calendar was set back.
@@ -109,6 +114,19 @@ final class History {
                 frames.stream().filter(frame -> !isKnown || frame.atMs > atMs).toList());
     }
 
+    /** Notes the cap in the frame, and returns for how long servers have kept to it or to less. */
+    private long followCap(long atNs, Map<URI, ServerStatus> answers, Frame frame) {
+        statuses(spec.servers(), answers)
+                .filter(status -> status.has(CAP))
+                .max(Comparator.comparingDouble(status -> status.sum("directory_version")))
+                .ifPresent(newest -> {
+                    loweredNs = newest.sum(CAP) < cap ? atNs : loweredNs;
+                    cap = newest.sum(CAP);
+                    frame.all.put(CAP, cap);
+                });
+        return atNs - loweredNs - CAP_SETTLES_NS;
+    }
+
     private void shareWordOfSchedulers(Map<URI, ServerStatus> answers) {
         Map<String, URI> named = spec.servers().stream().collect(Collectors.toMap(Server::name, Server::metricsUri));
         statuses(spec.servers(), answers)
@@ -130,7 +148,7 @@ final class History {
                     .findFirst()
                     .orElse("");
             regionsOfHomes.put(home, region);
-            own.add(atNs, status, totals(frame, region));
+            own.add(atNs, 0, status, totals(frame, region));
         } else {
             own.lastRates(atNs, Readings.SLOW_WINDOW_NS)
                     .forEach((key, rate) -> totals(frame, regionsOfHomes.getOrDefault(home, ""))

@@ -167,6 +167,29 @@ class DashboardPageTest {
     }
 
     @Test
+    void whatWasSentUnderAHigherCapIsNotHeldAgainstALowerOne() throws Exception {
+        changes.putAll(Map.of("cap_bytes_per_second", 62_500.0, "origin_cap_bytes_per_second", 51_500.0));
+        show();
+
+        assertThat(tiles().get(2)).isEqualTo("–");
+        assertThat(tab.text("#tiles")).contains("just lowered to 0.5 Mbps");
+    }
+
+    @Test
+    void theCapInUseIsAllThatServersSendHomesOverTheCapAsItWasSet() throws Exception {
+        levels.putAll(Map.of(
+                "cap_bytes_per_second", 62_500.0,
+                "origin_cap_bytes_per_second", 51_500.0,
+                "origin_placement_bytes_per_second", 6_000.0));
+        rates.putAll(Map.of(
+                "origin_egress_bytes", 44_000.0, "directory_egress_bytes", 1_000.0, "reserved_egress_bytes", 2_000.0));
+        show();
+
+        assertThat(tiles()).contains("warn: 80%");
+        assertThat(tab.text("#tiles")).contains("of 0.5 Mbps; origins have no more");
+    }
+
+    @Test
     void theOnlyPlayingHomeDies() throws Exception {
         homeDies = true;
         show();
@@ -404,8 +427,8 @@ class DashboardPageTest {
                             server.metricsUri(),
                             status(
                                     server.role() == Role.SCHEDULER
-                                            ? "scheduler|directory|cap"
-                                            : server.role().label(),
+                                            ? "scheduler|directory|reserved|cap"
+                                            : server.role().label() + "|cap",
                                     second,
                                     leads));
                 }
