@@ -6,7 +6,6 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
-import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,8 +217,6 @@ class TwoOriginsTest {
     }
 
     private Origin startSecond(long capBytesPerS) {
-        return stage.start(
-                SECOND_ORIGIN,
-                env -> new Origin(env, () -> Stage.KEYS, stage, new EgressLimiter(capBytesPerS, env.nowUs())));
+        return stage.startOrigin(SECOND_ORIGIN, capBytesPerS);
     }
 }

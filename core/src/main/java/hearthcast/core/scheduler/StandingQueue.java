@@ -45,7 +45,9 @@ final class StandingQueue {
                 && inbound.frame(datagram, length)
                 && inbound.type() == AskDecoder.TEMPLATE_ID
                 && (waitedMs > STANDING_MS
-                        || !inbound.hasBlock(AskDecoder.BLOCK_LENGTH)
-                        || !inbound.read(ask).flags().urgent());
+                        || !inbound.hasBlock(Question.LEAST_BLOCK_BYTES)
+                        || !inbound.read(ask, Question.LEAST_BLOCK_BYTES)
+                                .flags()
+                                .urgent());
     }
 }

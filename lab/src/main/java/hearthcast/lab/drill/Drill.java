@@ -65,6 +65,9 @@ public final class Drill {
         this.request = request;
         dir = new DrillDir(request.out().toAbsolutePath());
         scenario = Scenario.read(request.scenario());
+        if (scenario.events().stream().anyMatch(event -> event instanceof Event.Live show && show.partUs() > 0)) {
+            throw new BadInput("part_s is for the simulator only, since servers do not list parts");
+        }
         plan = new Sizing(scenario).plan(request, HostCapacity.local());
         world = new World(scenario, plan.shrink(), plan.ledgerGroups());
         if (isLate() && (plan.fleets() > 0 || plan.hostIndex() == 0)) {
@@ -128,7 +131,7 @@ public final class Drill {
                 plan.lanes());
         if (plan.hostIndex() == 0) {
             ScenarioFacts.recordEvents(scenario, scene.recorder());
-            noteUnsyncedLoss(scene.recorder());
+            noteNotApplied(scene.recorder());
             begin(scene.operator()::loadCatalog);
         }
         finishTasks(watch);
@@ -145,7 +148,10 @@ public final class Drill {
     }
 
     /** A killed process leaves its writes in the kernel's cache. Only cutting a machine's power loses them. */
-    private void noteUnsyncedLoss(Recorder recorder) {
+    private void noteNotApplied(Recorder recorder) {
+        if (!scenario.network().isps().equals(Scenario.Isps.NONE)) {
+            recorder.notApplied("isp_shares");
+        }
         if (scenario.events().stream()
                 .anyMatch(event -> event instanceof Event.Kill kill && kill.disk() == Event.Disk.UNSYNCED_LOST)) {
             recorder.notApplied("unsynced_lost");

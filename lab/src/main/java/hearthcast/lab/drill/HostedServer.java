@@ -13,7 +13,7 @@ import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
 import hearthcast.lab.scenario.Scenario;
-import hearthcast.lab.world.Programme.LiveTitle;
+import hearthcast.lab.world.LiveShow;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -131,7 +131,7 @@ public final class HostedServer implements Wiring {
                 me,
                 cluster.dataDir(me),
                 new OriginProcess.Hooks(this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
-        for (LiveTitle title : world.programme().liveTitles()) {
+        for (LiveShow title : world.programme().liveTitles()) {
             Thread.ofVirtual().start(() -> encode(title, origin));
         }
         Thread.ofVirtual().start(() -> countBids(origin, recorder("-bids")));
@@ -159,13 +159,11 @@ public final class HostedServer implements Wiring {
     }
 
     /** Stands for the encoder. After a restart it carries on from the newest segment. */
-    private void encode(LiveTitle title, OriginProcess origin) {
+    private void encode(LiveShow title, OriginProcess origin) {
         rig.awaitTime(title.firstPublishedUs());
-        for (int sequence = Math.max(0, title.newestAt(rig.nowUs())); sequence < title.segments(); sequence++) {
-            rig.awaitTime(title.publishedUs(sequence));
-            for (int track = 0; track <= world.programme().indexTrack(); track++) {
-                origin.published(SegmentKey.of(title.id(), track, sequence));
-            }
+        for (int part = Math.max(0, title.newestAt(rig.nowUs())); part < title.parts(); part++) {
+            rig.awaitTime(title.publishedUs(part));
+            title.edges(part).forEach(origin::published);
         }
     }
 
@@ -177,7 +175,6 @@ public final class HostedServer implements Wiring {
         }
         return title < world.scenario().catalog().titles()
                 ? sequence < world.scenario().catalog().segmentsPerTitle()
-                : world.programme().liveTitles().stream()
-                        .anyMatch(live -> live.id() == title && sequence <= live.newestAt(rig.nowUs()));
+                : world.programme().liveTitles().stream().anyMatch(live -> live.isPublished(segment, rig.nowUs()));
     }
 }

@@ -30,6 +30,11 @@ public interface Policy {
     /** Whether it uses leases and receipts at all. */
     boolean leased();
 
+    /** Whether its boxes can serve slivers. Otherwise their warm caches have whole copies in the same space. */
+    default boolean takesSlivers() {
+        return false;
+    }
+
     /** Called on every start of a home. {@code box} is its disk, or null for a viewer. */
     HomeCore home(
             Env env, Credentials me, Directory directory, Transport transport, Witness witness, Home.@Nullable Box box);

@@ -23,6 +23,11 @@ public record ProductPolicy(String name, Tuning tuning) implements Policy {
     }
 
     @Override
+    public boolean takesSlivers() {
+        return true;
+    }
+
+    @Override
     public HomeCore home(
             Env env,
             Credentials me,

@@ -8,6 +8,7 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import hearthcast.core.origin.EgressLimiter;
@@ -15,8 +16,8 @@ import hearthcast.lab.scenario.Event;
 import hearthcast.lab.scenario.Scenario.Area;
 import hearthcast.lab.sim.net.Incarnation;
 import hearthcast.lab.sim.net.Machine;
+import hearthcast.lab.world.LiveShow;
 import hearthcast.lab.world.Programme;
-import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.protocol.Counters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class SimServers implements Directory {
     private final Quorum control;
     private final Accounts accounts = new Accounts();
     private final Topology topology;
+    private final IspTable isps;
     private int shards;
     private Catalog catalog;
     private LongConsumer tellOrigin = _ -> {};
@@ -46,6 +48,7 @@ final class SimServers implements Directory {
     SimServers(Studio studio) {
         this.studio = studio;
         programme = studio.world.programme();
+        isps = studio.world.providers().table(1);
         catalog = programme.catalogAt(Studio.BOOT_US);
         List<Region> regions = new ArrayList<>();
         for (Area area : studio.world.scenario().regions()) {
@@ -75,10 +78,15 @@ final class SimServers implements Directory {
         return catalog;
     }
 
+    @Override
+    public IspTable isps() {
+        return isps;
+    }
+
     void start() {
         all().forEach(SimServer::start);
         studio.lanes.every(SYNC_US, this::syncCatalog);
-        for (LiveTitle title : programme.liveTitles()) {
+        for (LiveShow title : programme.liveTitles()) {
             publish(title, title.newestAt(studio.lanes.nowUs()) + 1);
         }
     }
@@ -123,8 +131,7 @@ final class SimServers implements Directory {
         }
         int sequence = SegmentKey.sequence(segment);
         return title.live()
-                ? programme.liveTitles().stream()
-                        .anyMatch(live -> live.id() == title.id() && sequence <= live.newestAt(nowUs))
+                ? programme.liveTitles().stream().anyMatch(live -> live.isPublished(segment, nowUs))
                 : sequence < title.tracks().getFirst().segments();
     }
 
@@ -198,22 +205,19 @@ final class SimServers implements Directory {
         }
     }
 
-    private void publish(LiveTitle title, int sequence) {
-        if (sequence < title.segments()) {
-            studio.lanes.at(title.publishedUs(sequence), () -> {
+    private void publish(LiveShow title, int part) {
+        if (part < title.parts()) {
+            studio.lanes.at(title.publishedUs(part), () -> {
                 announceNewest(title);
-                publish(title, sequence + 1);
+                publish(title, part + 1);
             });
         }
     }
 
     /** As in the origin's process, the core hears only of titles that its catalogue marks live. */
-    private void announceNewest(LiveTitle title) {
-        int sequence = title.newestAt(studio.lanes.nowUs());
-        if (sequence >= 0 && catalog.title(title.id()) != null) {
-            for (int track = 0; track <= programme.indexTrack(); track++) {
-                tellOrigin.accept(SegmentKey.of(title.id(), track, sequence));
-            }
+    private void announceNewest(LiveShow title) {
+        if (catalog.title(title.id()) != null) {
+            title.edges(title.newestAt(studio.lanes.nowUs())).forEach(tellOrigin);
         }
     }
 }

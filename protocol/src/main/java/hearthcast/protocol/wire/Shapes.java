@@ -12,9 +12,11 @@ import hearthcast.protocol.message.PollDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
 import hearthcast.protocol.message.RecalledDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
+import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.StaleDecoder;
 import hearthcast.protocol.message.Standing;
+import hearthcast.protocol.message.UnshelveDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.message.WithdrawDecoder;
@@ -40,7 +42,9 @@ final class Shapes {
     private static int leastBlockBytes(int type) {
         return switch (type) {
             case WelcomeDecoder.TEMPLATE_ID -> WelcomeDecoder.BLOCK_LENGTH;
-            case AckDecoder.TEMPLATE_ID -> AckDecoder.BLOCK_LENGTH;
+            case AckDecoder.TEMPLATE_ID -> AckDecoder.peakSEncodingOffset();
+            case ResideDecoder.TEMPLATE_ID -> ResideDecoder.BLOCK_LENGTH;
+            case UnshelveDecoder.TEMPLATE_ID -> UnshelveDecoder.BLOCK_LENGTH;
             case FillDecoder.TEMPLATE_ID -> FillDecoder.BLOCK_LENGTH;
             case OrderDecoder.TEMPLATE_ID -> OrderDecoder.BLOCK_LENGTH;
             case NoticeDecoder.TEMPLATE_ID -> NoticeDecoder.BLOCK_LENGTH;
