@@ -111,6 +111,9 @@ final class Fetch extends Download {
     private long promisedDueUs;
     private double promisedBytes;
 
+    /** What the whole segment was taken to weigh then, which is its track's mean until the first chunk is in. */
+    private double assumedBytes;
+
     private final Steering steering;
     private final Turns turns;
 
@@ -128,6 +131,7 @@ final class Fetch extends Download {
             promisedUs = home.nowUs();
             promisedDueUs = Math.max(dueUs, promisedUs + 1);
             promisedBytes = missingBytes();
+            assumedBytes = bytes();
         }
     }
 
@@ -137,7 +141,9 @@ final class Fetch extends Download {
             return 0;
         }
         double timeUs = (double) (promisedDueUs - promisedUs);
-        double easyUs = Math.clamp(1e6 * home.line.seconds(promisedBytes) / timeUs, PROMISED_SPAN_SHARE, 0.9) * timeUs;
+        double planned = Math.max(1e6 * home.line.seconds(promisedBytes) / timeUs, PROMISED_SPAN_SHARE);
+        // A segment that turns out larger takes longer from an idle fleet too.
+        double easyUs = Math.min(planned * Math.max(1, bytes() / assumedBytes), 0.9) * timeUs;
         return isDone() ? ((double) (home.nowUs() - promisedUs) - easyUs) / (timeUs - easyUs) : 1;
     }
 
