@@ -51,6 +51,9 @@ final class RatisSession {
     /** A candidate asks for votes far more often. If it cannot store its own, Ratis ends its elections and tells nobody. */
     private static final Duration MUTE = Duration.ofSeconds(15);
 
+    /** Enough for a rival's trial vote to be answered, and a quarter of the least election timeout. */
+    private static final int BRIEF_CALL_MS = 100;
+
     private static final int PURGE_STEPS = 64;
     private static final Duration CLOSING = Duration.ofSeconds(30);
 
@@ -72,7 +75,8 @@ final class RatisSession {
     private final ReentrantLock beats = new ReentrantLock();
 
     private final LogHold hold = new LogHold();
-    private final Stall stall = new Stall();
+    private final Stall stall = new Stall(Stall.STORING);
+    private final Stall commits = new Stall(Stall.COMMITTING);
     private final Map<Integer, Long> storedAtFollowers = new ConcurrentHashMap<>();
     private volatile long mayStandAtNs = System.nanoTime();
     private volatile long stoodNs = System.nanoTime();
@@ -130,6 +134,7 @@ final class RatisSession {
     void start() throws IOException {
         try {
             server.start();
+            LogEviction.installIn(division.getRaftLog());
             started = true;
             stoodNs = System.nanoTime();
         } catch (RuntimeException e) {
@@ -160,6 +165,8 @@ final class RatisSession {
                 storedIndex(),
                 info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : leadersCommitIndex,
                 System.nanoTime());
+        commits.look(
+                applied().getIndex(), info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : -1, System.nanoTime());
         if (!info.isLeader()) {
             onFollowerHeard();
             storedAtFollowers.clear();
@@ -182,6 +189,11 @@ final class RatisSession {
     /** Whether its disk hangs, or entries do not reach it though beats do. */
     boolean isStalled() {
         return stall.isOverLimit();
+    }
+
+    /** Whether it leads and has entries to commit, and none does, as when both followers are too slow. */
+    boolean commitsNothing() {
+        return commits.isOverLimit();
     }
 
     /** A leader commits nothing that it has not stored. If the others' disks are no faster, an election would not help. */
@@ -316,6 +328,11 @@ final class RatisSession {
             throw new IOException("standing aside");
         }
         checkFloor(request);
+        // Ratis 3.3.0 raises its term under the wrong lock (RATIS-2761), so an election that a peer's call has ended may yet do so.
+        // That call waits for it. A later election must win no vote meanwhile, or it could lead in a term that it never stood in.
+        for (ReentrantLock lock : List.of(peerCalls, beats)) {
+            var _ = alone(lock, BRIEF_CALL_MS, () -> true);
+        }
         DurableFiles.sync(dir.segments());
     }
 
@@ -422,8 +439,12 @@ final class RatisSession {
     }
 
     private <T> T alone(ReentrantLock lock, PeerCall<T> call) throws IOException {
+        return alone(lock, ReplicaConnection.TIMEOUT_MS, call);
+    }
+
+    private <T> T alone(ReentrantLock lock, int waitMs, PeerCall<T> call) throws IOException {
         try {
-            if (closing || !lock.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+            if (closing || !lock.tryLock(waitMs, TimeUnit.MILLISECONDS)) {
                 throw new IOException("busy");
             }
         } catch (InterruptedException e) {

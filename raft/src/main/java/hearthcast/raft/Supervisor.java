@@ -145,8 +145,12 @@ final class Supervisor {
                 : obstacle.isEmpty() ? "applying the log" : obstacle;
         if (state != State.CATCHING_UP && current.isStalled()) {
             state = State.WAITING;
-            detail = "it has stored no entry for over " + Stall.LIMIT.toSeconds() + " s; check the disk under "
+            detail = "it has stored no entry for over " + Stall.STORING.toSeconds() + " s; check the disk under "
                     + dir.root() + " and the link to the leader";
+        } else if (state == State.LEADER && current.commitsNothing()) {
+            state = State.WAITING;
+            detail = "it leads, but has committed nothing for over " + Stall.COMMITTING.toSeconds()
+                    + " s; check the disks of all three replicas, and the links between them";
         }
         return new Health(
                 state,
