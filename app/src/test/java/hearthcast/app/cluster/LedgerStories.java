@@ -25,6 +25,7 @@ import hearthcast.server.ledger.LedgerServer;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.LoopEnv;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -37,6 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,15 +157,19 @@ abstract class LedgerStories {
     }
 
     void awaitLedger(long version) throws Exception {
+        awaitAll("directory_version", (double) version);
+    }
+
+    void awaitAll(String metric, double least) throws Exception {
         try (AdminClient admin = AdminClient.operator(cluster)) {
             TestCluster.eventually(
-                    "the ledger has the keys",
+                    "all replicas have " + metric + " " + least,
                     () ->
                             ServerSurvey.of(admin, cluster.spec().ledgers(), Duration.ofSeconds(5))
                                             .answers()
                                             .values()
                                             .stream()
-                                            .filter(status -> status.sum("directory_version") >= (double) version)
+                                            .filter(status -> status.sum(metric) >= least)
                                             .count()
                                     == ClusterSpec.REPLICAS);
         }
@@ -213,5 +221,21 @@ abstract class LedgerStories {
                 .setOut(new PrintWriter(out, true))
                 .setErr(new PrintWriter(err, true))
                 .execute(line.toArray(String[]::new));
+    }
+
+    String backup(String name) {
+        String file = dir.resolve(name).toString();
+        ledger("backup", file);
+        return file;
+    }
+
+    /** Leaves a version, a ceiling, a block of one row and the end mark, as 0.5.0 wrote them. */
+    void cutAfterItsRow(Path payout) throws IOException {
+        try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(Files.readAllBytes(payout)));
+                ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(payout))) {
+            out.setComment("cluster " + cluster.clusterId());
+            out.putNextEntry(new ZipEntry(in.getNextEntry().getName()));
+            out.write(in.readNBytes(1 + 5 * Long.BYTES + 2 * Integer.BYTES));
+        }
     }
 }
