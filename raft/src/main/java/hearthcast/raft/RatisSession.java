@@ -166,7 +166,9 @@ final class RatisSession {
                 info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : leadersCommitIndex,
                 System.nanoTime());
         commits.look(
-                applied().getIndex(), info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : -1, System.nanoTime());
+                applied().getIndex(),
+                info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : -1,
+                System.nanoTime());
         if (!info.isLeader()) {
             onFollowerHeard();
             storedAtFollowers.clear();
@@ -328,8 +330,10 @@ final class RatisSession {
             throw new IOException("standing aside");
         }
         checkFloor(request);
-        // Ratis 3.3.0 raises its term under the wrong lock (RATIS-2761), so an election that a peer's call has ended may yet do so.
-        // That call waits for it. A later election must win no vote meanwhile, or it could lead in a term that it never stood in.
+        // Ratis 3.3.0 raises its term under the wrong lock (RATIS-2761), so an election that a peer's call has ended
+        // may yet do so.
+        // That call waits for it. A later election must win no vote meanwhile, or it could lead in a term that it never
+        // stood in.
         for (ReentrantLock lock : List.of(peerCalls, beats)) {
             var _ = alone(lock, BRIEF_CALL_MS, () -> true);
         }

@@ -61,14 +61,19 @@ class RatisRacesTest {
         long term = group.replica(follower).health().term();
         group.stop(follower);
         Files.writeString(
-                new DataDir(group.dir(follower), Group.NAME, follower).segments().resolve("raft-meta"),
+                new DataDir(group.dir(follower), Group.NAME, follower)
+                        .segments()
+                        .resolve("raft-meta"),
                 stored.formatted(term, rival));
         group.start(follower);
         group.awaitAgreement(0, 1, 2);
         group.stop(leader, rival);
         Await.until(group::toString, () -> !session().hasLeader());
 
-        assertThat(session().onVote(vote(rival, follower, term)).getServerReply().getSuccess())
+        assertThat(session()
+                        .onVote(vote(rival, follower, term))
+                        .getServerReply()
+                        .getSuccess())
                 .isFalse();
     }
 
@@ -98,7 +103,8 @@ class RatisRacesTest {
 
     @Test
     void logClosesWhileItsCacheWaitsToBeTrimmed() throws Exception {
-        RaftLog log = Insides.field(session(), "division", RaftServer.Division.class).getRaftLog();
+        RaftLog log =
+                Insides.field(session(), "division", RaftServer.Division.class).getRaftLog();
         Object cache = Insides.field(log, "cache", Object.class);
         Insides.find(cache, "maxCachedSegments").set(cache, -1);
         ReentrantReadWriteLock lock = Insides.field(log, "lock", ReentrantReadWriteLock.class);
@@ -110,7 +116,8 @@ class RatisRacesTest {
                 Await.until(() -> "a trim that waits for the lock", () -> {
                     eviction.signal();
                     return Thread.getAllStackTraces().keySet().stream()
-                            .anyMatch(thread -> thread.getName().contains("cacheEviction") && lock.hasQueuedThread(thread));
+                            .anyMatch(thread ->
+                                    thread.getName().contains("cacheEviction") && lock.hasQueuedThread(thread));
                 });
                 log.close();
             } finally {

@@ -62,7 +62,8 @@ class SlowDisksTest {
                         .setIndex(before.last().getIndex() + 1)
                         .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()))
                 .build();
-        try (FollowerLink link = new FollowerLink(new OtherReplicas(group.config(leader), before.lineage()), follower)) {
+        try (FollowerLink link =
+                new FollowerLink(new OtherReplicas(group.config(leader), before.lineage()), follower)) {
             FutureTask<AppendEntriesReplyProto> call = new FutureTask<>(() -> link.store(request));
 
             synchronized (mark(follower)) {

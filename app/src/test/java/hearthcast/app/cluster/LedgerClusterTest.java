@@ -31,13 +31,14 @@ import org.junit.jupiter.api.Test;
 
 class LedgerClusterTest extends LedgerStories {
     /** Written by version 0.2.0's demo, with the exports that it printed. The receipts were unsettled when the replicas stopped. */
-    private static final Path OLD = Path.of("lab/src/test/resources/ledger-0.2.0");
+    private static final Path OLD = Path.of("app/src/test/resources/ledger-0.2.0");
 
     @Test
     void retriedReceiptIsCreditedOnceAfterFailoverSnapshotAndALostDisk() throws Exception {
         start(1);
         assertThat(ledger("export")).containsExactly(HEADER);
         credit(ANN, 0);
+        awaitAll("ledger_clock_seconds", 1);
         try (LedgerClient client = new LedgerClient(cluster)) {
             client.snapshot(0);
             TestCluster.eventually(

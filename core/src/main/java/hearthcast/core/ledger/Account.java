@@ -36,7 +36,10 @@ public final class Account {
         OVERTAKEN,
 
         /** A total of which some leases have been credited, and some have not. */
-        PARTLY_CREDITED;
+        PARTLY_CREDITED,
+
+        /** It has to wait, since its box has too many recent starts; see {@link Retention.ByAge}. */
+        NO_ROOM;
 
         boolean isFresh() {
             return this == FRESH || this == OVERTAKEN;

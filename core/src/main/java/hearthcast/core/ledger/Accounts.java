@@ -22,6 +22,7 @@ public sealed class Accounts permits OldAccounts {
     Doubt doubt;
 
     private List<Ancestry.Fork> forks;
+    private int ticks;
     private long receipts;
     private long bytes;
 
@@ -34,6 +35,7 @@ public sealed class Accounts permits OldAccounts {
         this.periods = preamble.periods();
         this.doubt = preamble.doubt();
         this.forks = preamble.forks();
+        this.ticks = preamble.ticks();
     }
 
     public void restore(Records chunk) {
@@ -118,13 +120,18 @@ public sealed class Accounts permits OldAccounts {
     }
 
     public Scan scan() {
-        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks));
+        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks, ticks));
         scans.add(scan);
         return scan;
     }
 
     public Periods periods() {
         return periods;
+    }
+
+    /** See {@link Pendulum}. */
+    public int ticks() {
+        return ticks;
     }
 
     public int boxes() {
@@ -163,7 +170,7 @@ public sealed class Accounts permits OldAccounts {
     }
 
     Account.Outcome remember(int slot, long term, int depth, int number, int form) {
-        return table.remember(slot, term, depth, number, form, entry.version, receipts);
+        return table.remember(slot, term, depth, number, form, entry.version, Retention.of(ticks, receipts));
     }
 
     /** Has a record remember a note's lease. False if it did already. */
@@ -219,6 +226,7 @@ public sealed class Accounts permits OldAccounts {
             }
             case Order.Adopt(Records closed, int openPeriod, int known) -> reconciler.adopt(closed, openPeriod, known);
             case Order.Settle(Settlement told) -> reconciler.settle(told);
+            case Order.Tick(int after) -> ticks += after == ticks ? 1 : 0;
             case Order.RollBack(int after) -> {
                 if (after == periods.open() && !reconciler.recallsRestore()) {
                     reconciler.doubt(false, false);

@@ -307,6 +307,8 @@ public final class Front implements Node {
                     verdicts.next().verdict(counted(fault)).remarks().clear();
                 } else if (outcome(result[claim++]) == Account.Outcome.NOT_NOW) {
                     undecided = FrontCounter.SHED;
+                } else if (outcome(result[claim - 1]) == Account.Outcome.NO_ROOM) {
+                    undecided = FrontCounter.TOO_MANY_STARTS;
                 } else {
                     Account.Outcome outcome = outcome(result[claim - 1]);
                     verdicts.next()

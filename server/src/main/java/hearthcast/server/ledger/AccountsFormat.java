@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountsFormat {
     static final int MAGIC = 0x48434c41; // HCLA
-    static final int VERSION = 6;
+    static final int VERSION = 7;
+
+    /** That of 0.6.0, which has no clock. It is written until the first tick, so that a replica of 0.6.0 can fetch a snapshot. */
+    private static final int UNDATED_VERSION = 6;
 
     /** That of 0.5.0, which has no {@link Moment}. Earlier ones need a migration. */
     static final int OLDEST_VERSION = 5;
@@ -47,7 +50,11 @@ final class AccountsFormat {
             }
             Periods periods = readPeriods(in, version);
             Doubt doubt = readDoubt(in);
-            preamble = new Preamble(periods, doubt.with(readBasis(in), doubt.limit()), readForks(in));
+            preamble = new Preamble(
+                    periods,
+                    doubt.with(readBasis(in), doubt.limit()),
+                    readForks(in),
+                    version > UNDATED_VERSION ? in.readInt() : 0);
             left = in.readInt();
         }
 
@@ -69,11 +76,14 @@ final class AccountsFormat {
         DataOutputStream out = new DataOutputStream(stream);
         Preamble preamble = view.preamble();
         out.writeInt(MAGIC);
-        out.writeInt(VERSION);
+        out.writeInt(preamble.ticks() > 0 ? VERSION : UNDATED_VERSION);
         writePeriods(preamble.periods(), out);
         writeDoubt(preamble.doubt(), out);
         writeBasis(preamble.doubt().basis(), out);
         writeForks(preamble.forks(), out);
+        if (preamble.ticks() > 0) {
+            out.writeInt(preamble.ticks());
+        }
         out.writeInt(view.size());
         view.forEachChunk(chunk -> {
             byte[] block = chunk.encode();

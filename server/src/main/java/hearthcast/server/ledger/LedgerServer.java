@@ -7,6 +7,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
+import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
@@ -116,6 +117,9 @@ public final class LedgerServer implements AutoCloseable {
                         LedgerRoutes.CLAIMS + "?group=" + group,
                         entry);
         repeat("ledger-keys", census::refresh);
+        BooleanSupplier canAllTick = () -> group < directory.spec().ledgerGroups()
+                && new LedgerGroup(group, directory.spec(), client, Duration.ZERO).canAllRead(LedgerEntry.TICK_VERSION);
+        repeat("ledger-clock", new Timekeeper(replica, accounts, canAllTick));
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
             startFront(number, me, replica, relay, keys, census::hasEveryKey, metrics);
