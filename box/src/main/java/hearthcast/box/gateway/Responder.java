@@ -88,7 +88,7 @@ final class Responder {
         Title named = titles.title(asked.target(), asked.patience());
         Request request = named == null ? asked : reloaders.recall(asked, named);
         Target target = request.target();
-        boolean isRecalled = !target.equals(asked.target());
+        boolean isRecalled = !target.programme().equals(asked.target().programme());
         Title title = isRecalled ? titles.title(target, request.patience()) : named;
         if (title == null) {
             reloaders.onGone(asked);
@@ -122,7 +122,7 @@ final class Responder {
             if (isRecalled && found instanceof Found.Nothing) {
                 reloaders.onGone(asked);
             }
-            reloaders.onFound(asked, title, found);
+            reloaders.onFound(asked, title, titles.start(title, target.path()), found);
             Contents last = fallback == null ? null : titles.open(title).lastIndex();
             if (fallback != null && last != null) {
                 found = fallbackMpds.afterCut(found, title, last.index(), fallback, request);

@@ -120,6 +120,38 @@ class AutoStreamTest {
     }
 
     @Test
+    void soDoesOneThatIsInAPageAndItStillHasAChoice() throws Exception {
+        encode(MP4 + " -hls_flags omit_endlist");
+        for (int rung = 0; rung < 2; rung++) {
+            append("v" + rung + "/index.m3u8", "#EXT-X-PLAYLIST-TYPE:EVENT");
+        }
+        LiveStream stream = new LiveStream(folder.resolve("master.m3u8"), 60_000, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        for (int rung = 0; rung < 2; rung++) {
+            Path rungs = folder.resolve("v" + rung);
+            Files.copy(rungs.resolve("init_" + rung + ".mp4"), rungs.resolve("later.mp4"));
+            StringBuilder lines = new StringBuilder();
+            for (int n = SEGMENTS; n < 1800; n++) {
+                Files.createLink(rungs.resolve(n + ".seg"), rungs.resolve("3.seg"));
+                lines.append(n == 900 ? "#EXT-X-MAP:URI=\"later.mp4\"\n" : "");
+                lines.append("#EXT-X-VENDOR:" + "x".repeat(200) + "\n#EXTINF:1,\n" + n + ".seg\n");
+            }
+            append("v" + rung + "/index.m3u8", lines.toString().strip());
+        }
+        for (int poll = 1; poll < 10; poll++) {
+            stream.poll(cluster, 1_000_000 + 200L * poll);
+        }
+        cluster.isLate = AutoStreamTest::isShort;
+
+        List<String> chosen = links("tv/v0/hearthcast-auto-index.m3u8", "User-Agent", "ExoPlayer");
+
+        assertThat(chosen).hasSize(1800).allMatch(uri -> uri.contains("hearthcast-auto-"));
+        assertThat(cluster.get(chosen.get(1000)).body()).isEqualTo(files("v0/later.mp4", "v0/3.seg"));
+        assertThat(cluster.get(chosen.get(1001)).body()).isEqualTo(files("v1/later.mp4", "v1/3.seg"));
+        assertThat(cluster.get(chosen.get(801)).body()).isEqualTo(files("v1/init_1.mp4", "v1/3.seg"));
+    }
+
+    @Test
     void aSegmentThatHasLeftWithItsInitializationGetsNoOther() throws Exception {
         encode(MP4 + " -hls_flags omit_endlist");
         LiveStream stream = new LiveStream(folder.resolve("master.m3u8"), 60_000, _ -> {});

@@ -512,7 +512,7 @@ class LiveTimelineTest {
     }
 
     @Test
-    void aWindowThatNeverSlidesDoesOnceAnIndexWouldGrowTooLarge() throws Exception {
+    void aWindowWithoutADepthNeverSlides() throws Exception {
         String rungs = IntStream.range(0, 250)
                 .mapToObj(n -> "<Representation id='" + n + "' bandwidth='9000'/>")
                 .collect(Collectors.joining());
@@ -524,8 +524,8 @@ class LiveTimelineTest {
         start("a", false);
         pass(220);
 
-        assertThat(seen().segments()).hasSizeBetween(95, 105);
-        assertThat(notices).singleElement().asString().contains("slides from now on");
+        assertThat(played("video")).hasSizeGreaterThan(110).startsWith("/a/video-99990.m4s");
+        assertThat(notices).isEmpty();
     }
 
     @Test

@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -31,6 +33,7 @@ import java.util.zip.InflaterInputStream;
  * @param orders by track, how each rendition on demand is played. Empty in the formats before the third.
  * @param hasDeltas whether it and the later ones of its edition can be had by {@link IndexDeltas}
  * @param notes by subject, what a live publisher leaves for one that carries its programme on. Homes read only those named below.
+ * @param pages what a long live title keeps outside it
  */
 public record TitleIndex(
         String entry,
@@ -41,7 +44,8 @@ public record TitleIndex(
         long writtenMs,
         Map<Integer, List<StatedStretch>> orders,
         boolean hasDeltas,
-        Map<String, String> notes) {
+        Map<String, String> notes,
+        Pages pages) {
     /** Before a playlist's path, the subject of the note that it is {@link #promising}. */
     public static final String PROMISE_NOTE = "promises ";
     /** Before a media playlist's path: its last segment came with an end that is being held back. */
@@ -50,6 +54,15 @@ public record TitleIndex(
     /** Before the path of an MPD that has ended: its root element as it was while it ran. */
     public static final String RUNNING_NOTE = "running ";
 
+    /**
+     * Before the path of a manifest whose past has been renumbered or has grown: the id of its present <em>start</em>. Only players
+     * that joined under that id get its text.
+     */
+    public static final String START_NOTE = "start ";
+
+    /** Likewise: the text for all who joined earlier, which goes on from what they have had. */
+    public static final String SEQUEL_NOTE = "sequel ";
+
     private static final int FIRST_FORMAT = 1;
 
     /**
@@ -57,6 +70,9 @@ public record TitleIndex(
      * needs a new format only if they must not do without it.
      */
     private static final int FORMAT = 3;
+
+    /** Only an index that has pages is written in this, so that homes of 0.6.0 can read all others. */
+    private static final int PAGED_FORMAT = 4;
 
     /** Before the third format, an order of play was a text under this name and its track's number. */
     static final String EARLIER_ORDERS = "hearthcast-order//";
@@ -101,12 +117,41 @@ public record TitleIndex(
         this(entry, playlists, files, rungs, hasEnded, writtenMs, orders, false, Map.of());
     }
 
+    /** One without pages. */
+    public TitleIndex(
+            String entry,
+            Map<String, String> playlists,
+            Map<String, List<Piece>> files,
+            List<Rung> rungs,
+            boolean hasEnded,
+            long writtenMs,
+            Map<Integer, List<StatedStretch>> orders,
+            boolean hasDeltas,
+            Map<String, String> notes) {
+        this(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, notes, Pages.NONE);
+    }
+
+    /** The same with more or less of it in pages. */
+    public TitleIndex with(
+            Map<String, String> playlists, Map<String, List<Piece>> files, Map<String, String> notes, Pages pages) {
+        return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, notes, pages);
+    }
+
+    /** Of every segment that it needs, as the index of this edition: its files, its pages, and theirs. Some may come twice. */
+    public LongStream keys(int edition) {
+        return LongStream.concat(
+                Stream.concat(files.values().stream().flatMap(List::stream), pages.pieces())
+                        .filter(piece -> piece.inline() == null)
+                        .mapToLong(piece -> piece.key(edition)),
+                pages.keys());
+    }
+
     /** The index of edition {@code id}, for a later edition to carry on from. */
     public TitleIndex inheritedFrom(int id) {
         Map<String, List<Piece>> inherited = new HashMap<>(files);
         inherited.replaceAll((_, pieces) ->
                 pieces.stream().map(piece -> piece.inheritedFrom(id)).toList());
-        return new TitleIndex(entry, playlists, inherited, rungs, hasEnded, writtenMs, orders, hasDeltas, notes);
+        return with(playlists, inherited, notes, pages);
     }
 
     /** The paths of the live playlists that list older segments which their publisher has yet to read. */
@@ -170,7 +215,7 @@ public record TitleIndex(
     /** The format byte and the fields, not deflated. */
     public byte[] toFields() {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(FORMAT);
+        bytes.write(pages.isEmpty() ? FORMAT : PAGED_FORMAT);
         try (var out = new DataOutputStream(bytes)) {
             writeText(out, entry);
             writeTexts(out, playlists);
@@ -195,12 +240,16 @@ public record TitleIndex(
                 out.writeByte(order.getKey());
                 writeOrder(out, order.getValue());
             }
-            if (hasDeltas || !notes.isEmpty()) {
+            boolean writesNotes = !notes.isEmpty() || !pages.isEmpty();
+            if (hasDeltas || writesNotes) {
                 out.writeBoolean(hasDeltas);
             }
-            if (!notes.isEmpty()) {
+            if (writesNotes) {
                 out.writeBoolean(true);
                 writeTexts(out, notes);
+            }
+            if (!pages.isEmpty()) {
+                pages.write(out);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -241,13 +290,14 @@ public record TitleIndex(
             }
             boolean hasDeltas = in.read() > 0;
             Map<String, String> notes = in.read() > 0 ? readTexts(in) : Map.of();
-            return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, notes);
+            Pages pages = format == PAGED_FORMAT ? Pages.read(in) : Pages.NONE;
+            return new TitleIndex(entry, playlists, files, rungs, hasEnded, writtenMs, orders, hasDeltas, notes, pages);
         }
     }
 
     private static int format(byte[] bytes) throws IOException {
         int format = bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
-        if (format < FIRST_FORMAT || format > FORMAT) {
+        if (format < FIRST_FORMAT || format > PAGED_FORMAT) {
             throw new IOException("index format " + format + " is unknown to this version");
         }
         return format;
@@ -293,7 +343,7 @@ public record TitleIndex(
         return order;
     }
 
-    private static void writePiece(DataOutputStream out, Piece piece) throws IOException {
+    static void writePiece(DataOutputStream out, Piece piece) throws IOException {
         out.writeLong(piece.offset());
         out.writeInt(piece.length());
         out.writeByte(piece.track());
@@ -320,17 +370,21 @@ public record TitleIndex(
     private static List<Piece> readPieces(DataInputStream in) throws IOException {
         List<Piece> pieces = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            long offset = in.readLong();
-            int length = in.readInt();
-            int track = in.readUnsignedByte();
-            int sequence = in.readInt();
-            int flags = in.readUnsignedByte();
-            long checksum = (flags & HAS_CHECKSUM) == 0 ? Piece.UNCHECKED : Integer.toUnsignedLong(in.readInt());
-            int edition = (flags & HAS_EDITION) == 0 ? Piece.OWN : in.readInt();
-            byte[] inline = (flags & HAS_INLINE) == 0 ? null : in.readNBytes(length);
-            pieces.add(new Piece(offset, length, edition, track, sequence, checksum, inline));
+            pieces.add(readPiece(in));
         }
         return List.copyOf(pieces);
+    }
+
+    static Piece readPiece(DataInputStream in) throws IOException {
+        long offset = in.readLong();
+        int length = in.readInt();
+        int track = in.readUnsignedByte();
+        int sequence = in.readInt();
+        int flags = in.readUnsignedByte();
+        long checksum = (flags & HAS_CHECKSUM) == 0 ? Piece.UNCHECKED : Integer.toUnsignedLong(in.readInt());
+        int edition = (flags & HAS_EDITION) == 0 ? Piece.OWN : in.readInt();
+        byte[] inline = (flags & HAS_INLINE) == 0 ? null : in.readNBytes(length);
+        return new Piece(offset, length, edition, track, sequence, checksum, inline);
     }
 
     private static void writeTexts(DataOutputStream out, Map<String, String> texts) throws IOException {
@@ -349,13 +403,13 @@ public record TitleIndex(
         return texts;
     }
 
-    private static void writeText(DataOutputStream out, String text) throws IOException {
+    static void writeText(DataOutputStream out, String text) throws IOException {
         byte[] bytes = text.getBytes(UTF_8);
         out.writeInt(bytes.length);
         out.write(bytes);
     }
 
-    private static String readText(DataInputStream in) throws IOException {
+    static String readText(DataInputStream in) throws IOException {
         return new String(in.readNBytes(in.readInt()), UTF_8);
     }
 }

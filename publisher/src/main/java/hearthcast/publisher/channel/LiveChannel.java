@@ -549,7 +549,7 @@ public final class LiveChannel {
             onMoved(nowMs);
         }
         if (known == null) {
-            known = newestIndex();
+            known = newestIndex(nowMs);
         }
         RuntimeException problem = lookout.problem();
         if (nowMs >= warnMs) {
@@ -645,8 +645,16 @@ public final class LiveChannel {
     }
 
     /** Throws {@link BadInput} if players could not follow this publisher on from it. */
-    private @Nullable TitleIndex newestIndex() throws IOException {
-        TitleIndex index = LiveStream.readIndex(destination, newest);
+    private @Nullable TitleIndex newestIndex(long nowMs) throws IOException {
+        TitleIndex index;
+        try {
+            index = LiveStream.readIndex(destination, newest);
+        } catch (Pager.Missing e) {
+            if (nowMs - sinceMs < RETURN_MS) {
+                throw e;
+            }
+            return null; // The channel cannot wait for good, and goes on as if the index were lost.
+        }
         if (index != null && !index.hasEnded() && !index.playlists().keySet().containsAll(stream.entries())) {
             throw PackageFiles.bad(
                     "", name + " plays at " + index.entry() + ", so a standby's playlist needs that name too", null);
@@ -655,7 +663,7 @@ public final class LiveChannel {
     }
 
     private boolean adopt(Title watched, long nowMs) throws IOException {
-        TitleIndex stored = newestIndex();
+        TitleIndex stored = newestIndex(nowMs);
         TitleIndex index = stored == null ? known : stored;
         known = index;
         if (stored == null && nowMs - sinceMs < START_GRACE_MS) {
@@ -679,7 +687,7 @@ public final class LiveChannel {
     }
 
     private Remake newRemake(Recording recording, long nowMs) {
-        return new Remake(destination, name, recording, LiveStream.ofAll(input, env, notices), notices, nowMs);
+        return new Remake(destination, name, recording, new LiveStream(input, 0, env, notices), notices, nowMs);
     }
 
     private LiveStream newStream() {

@@ -16,12 +16,6 @@ final class LiveIndexes {
 
     private @Nullable IndexDeltas deltas;
     private int next;
-    private int lastBytes;
-
-    /** Of the last one that was written, unpacked. */
-    int lastBytes() {
-        return lastBytes;
-    }
 
     /** The number that the next one gets. */
     int next() {
@@ -47,7 +41,7 @@ final class LiveIndexes {
     List<EditionPart> write(TitleIndex index, int segmentMs, long nowMs) {
         int sequence = next++;
         byte[] fields = index.toFields();
-        lastBytes = fields.length;
+
         byte[] packed = TitleIndex.pack(fields);
         EditionPart whole = new EditionPart(TrackLayout.INDEX_TRACK, sequence, packed);
         if (packed.length >= IndexDeltas.WORTH_FROM_BYTES) {

@@ -66,6 +66,7 @@ public final class LiveStream {
     private final LiveTitle live;
     private final LiveSource source;
     private final LiveIndexes indexes = new LiveIndexes();
+    private final Pager pager;
     private final Deque<List<EditionPart>> unsent = new ArrayDeque<>();
     private final long endAfterMs;
     private final Consumer<String> notices;
@@ -116,6 +117,7 @@ public final class LiveStream {
         this.live = new LiveTitle(input, env.calendar(), untold::add);
         this.notices = notices;
         this.source = new LiveSource(live);
+        this.pager = new Pager(live.files);
         this.endAfterMs = endAfterMs;
     }
 
@@ -237,27 +239,14 @@ public final class LiveStream {
         return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
     }
 
-    /** A fresh stream for a {@link Remake}, whose window never slides. */
-    static LiveStream ofAll(Input input, LiveEnv env, Consumer<String> notices) {
-        LiveStream whole = new LiveStream(input, 0, env, notices);
-        whole.live.keepAll();
-        return whole;
-    }
-
     /** When the encoder last wrote something, or a further segment was read. */
     long movedAtMs() {
         return movedAtMs;
     }
 
-    /** Of its last index, unpacked. */
-    int indexBytes() {
-        return indexes.lastBytes();
-    }
-
     /** Whether the encoder may list segments that a leap, a late start or a full window kept from players. */
     boolean hasDroppedPast() {
         return live.notes.containsKey(LiveTitle.LATE_NOTE)
-                || live.notes.containsKey(LiveTitle.FULL_NOTE)
                 || (live.notes.containsKey(LiveTitle.LEAP_NOTE) && !live.shortened.isEmpty());
     }
 
@@ -280,7 +269,8 @@ public final class LiveStream {
                 LiveTitle.LEAP_NOTE,
                 (note, _) -> from.leap() != null ? "" : index.notes().get(note));
         live.notes.compute(LiveTitle.LATE_NOTE, (note, _) -> index.notes().get(note));
-        live.notes.compute(LiveTitle.FULL_NOTE, (note, _) -> index.notes().get(note));
+
+        pager.adopt(index);
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {
@@ -321,6 +311,7 @@ public final class LiveStream {
                         .flatMap(List::stream)
                         .toList());
         unsent.clear();
+        pager.leave();
         published = Map.of();
         dirty = true;
         ended = false;
@@ -446,11 +437,13 @@ public final class LiveStream {
         }
     }
 
-    /** The last of these indexes, unless the origins have lost it. */
+    /** The last of these indexes with all its pages, unless the origins have lost it. */
     static @Nullable TitleIndex readIndex(Destination destination, Map<Integer, Long> newest) throws IOException {
         Long key = newest.get(TrackLayout.INDEX_TRACK);
         byte[] bytes = key == null ? null : destination.store().read(key);
-        return bytes == null ? null : TitleIndex.fromBytes(bytes);
+        return key == null || bytes == null
+                ? null
+                : Pager.whole(TitleIndex.fromBytes(bytes), SegmentKey.title(key), destination.store()::read);
     }
 
     private static long longestPlaylistMs(TitleIndex index) {
@@ -489,7 +482,7 @@ public final class LiveStream {
         Map<String, String> notes = new HashMap<>(live.files.notes());
         notes.putAll(live.notes);
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
-        lastIndex = new TitleIndex(
+        TitleIndex whole = new TitleIndex(
                 entries().getFirst(),
                 texts,
                 retained,
@@ -499,8 +492,10 @@ public final class LiveStream {
                 Map.of(),
                 indexes.hasDeltas(live.tracks()),
                 notes);
+        TitleIndex head = pager.head(whole, listing().title().id(), nowMs);
+        lastIndex = whole.with(texts, retained, notes, head.pages());
         unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
-        unsent.add(indexes.write(lastIndex, source.segmentMs(), nowMs));
+        unsent.add(indexes.write(head, source.segmentMs(), nowMs));
     }
 
     /** Origins refuse a publisher that has been overtaken. One may have lost its disk, so after a silence it asks them all. */
@@ -548,7 +543,7 @@ public final class LiveStream {
         int id = listing().title().id();
         Map<Integer, Long> oldest = new HashMap<>();
         Stream.concat(
-                        indexes.oldestKept(id, live.tracks()),
+                        Stream.concat(indexes.oldestKept(id, live.tracks()), pager.keys(id)),
                         retained.values().stream()
                                 .flatMap(List::stream)
                                 .filter(piece -> piece.inline() == null)

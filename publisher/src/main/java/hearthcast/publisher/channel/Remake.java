@@ -14,9 +14,6 @@ import java.util.function.Consumer;
  */
 final class Remake {
 
-    /** What a box with 1 GB can unpack. With more, its household could play nothing of the recording. */
-    private static final int MOST_INDEX_BYTES = 7 << 20;
-
     /** How long the encoder or the cluster may fail it. */
     private static final long PATIENCE_MS = 60_000;
 
@@ -70,10 +67,6 @@ final class Remake {
             throw new BadInput("the encoder has not finished");
         }
         boolean goesOn = whole.poll(destination, nowMs);
-        if (whole.indexBytes() > MOST_INDEX_BYTES) {
-            throw new BadInput(
-                    "all of it is more than a box with 1 GB can play; publish the finished package in parts");
-        }
         if (goesOn) {
             workedMs = nowMs;
             return true;

@@ -57,9 +57,6 @@ final class PlayersMpd {
     /** Periods whose segments are lost go as soon as there is another, so that no player asks for them. */
     private int lostBelowId;
 
-    /** How deep the window may be, once it has been too deep. */
-    private long boundMs = Long.MAX_VALUE;
-
     private long refreshedMs = Long.MAX_VALUE;
 
     /** Stands still while nothing can be published, so that no patience runs out then. */
@@ -191,16 +188,12 @@ final class PlayersMpd {
         Element root = (Element) mpd.root().cloneNode(true);
         long behind = DELAY_SEGMENTS + (mpd.timed().stream().anyMatch(Representation::hasOpenFiles) ? 1L : 0L);
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), behind * segmentMs());
-        long wantedMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
+        long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
         offer(ended, listedTracks);
         if (shown(listedTracks).getLast().id >= lostBelowId) {
             periods.removeIf(period -> period.id < lostBelowId);
         }
-        bound();
-        long depthMs = boundMs == Long.MAX_VALUE
-                ? wantedMs
-                : root.hasAttribute("timeShiftBufferDepth") ? Math.min(wantedMs, boundMs) : boundMs;
-        if (root.hasAttribute("timeShiftBufferDepth") || boundMs != Long.MAX_VALUE) {
+        if (root.hasAttribute("timeShiftBufferDepth")) {
             LivePeriod last = shown(listedTracks).getLast();
             long oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
             // A period lasts until the next starts, which is how dash.js learns of its end after an outage.
@@ -238,18 +231,6 @@ final class PlayersMpd {
             Mpd.makeStatic(root, lengthMs(shown.getLast()));
         }
         return withPublishTime(root);
-    }
-
-    /** Every index repeats the whole window, with two names for each segment, so even an event's slides in the end. */
-    private void bound() {
-        Map<Integer, Integer> counts = new HashMap<>();
-        periods.forEach(period ->
-                period.series.values().forEach(one -> counts.merge(one.track, one.cuts.size(), Integer::sum)));
-        int most = title.mostSegments() / 2;
-        if (segmentMs() > 0 && counts.values().stream().anyMatch(count -> count > most)) {
-            title.onWindowFull();
-            boundMs = (long) most * segmentMs();
-        }
     }
 
     /** Sound and pictures seldom end at the same instant, and Shaka waits for good for the little that one of them lacks. */

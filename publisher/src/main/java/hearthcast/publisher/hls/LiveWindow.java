@@ -161,7 +161,7 @@ final class LiveWindow {
     private int length;
     private long targetDurationS;
     private boolean spliced;
-    private boolean isBounded;
+
     private long addedDiscontinuities;
 
     private final LiveTags tags;
@@ -351,8 +351,8 @@ final class LiveWindow {
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
-        bound();
-        boolean isShortened = !isBounded && carried.size() + run.size() < until - first;
+
+        boolean isShortened = carried.size() + run.size() < until - first;
         var _ = isShortened ? title.shortened.add(source.path()) : title.shortened.remove(source.path());
         return reading.seam;
     }
@@ -379,20 +379,6 @@ final class LiveWindow {
                         new Segment(null, 0, 1, true),
                         null))
                 .toList();
-    }
-
-    /** Every index repeats the whole window, so even an event's slides in the end. */
-    private void bound() {
-        int excess = carried.size() + run.size() - title.mostSegments();
-        if (excess > 0) {
-            int ofRun = Math.max(0, excess - carried.size());
-            carried = without(carried, excess - ofRun);
-            run = without(run, ofRun);
-            runStart = ofRun > 0 ? run.getFirst().sourceSequence : runStart;
-            spliced = true;
-            isBounded = true;
-            title.onWindowFull();
-        }
     }
 
     /** How many players have had, at the newest segment. */
@@ -543,10 +529,7 @@ final class LiveWindow {
         entries.addAll(run);
         Entry first = entries.getFirst();
         List<Listed> out = new ArrayList<>(List.of(made("#EXTM3U")));
-        asWritten.stream()
-                .filter(one ->
-                        one.line.isHeader() && !(isBounded && one.line.tag().equals("EXT-X-PLAYLIST-TYPE")))
-                .forEach(out::add);
+        asWritten.stream().filter(one -> one.line.isHeader()).forEach(out::add);
         out.add(made("#EXT-X-TARGETDURATION:" + targetDurationS));
         out.add(made("#EXT-X-MEDIA-SEQUENCE:" + first.sequence));
         out.add(made("#EXT-X-DISCONTINUITY-SEQUENCE:" + (first.discontinuities - (first.discontinuous ? 1 : 0))));

@@ -359,7 +359,7 @@ public final class LiveFiles {
     }
 
     /** Leaves no hole on the track below this sequence. A track may start anywhere. */
-    synchronized void fill(int track, int untilSequence) {
+    public synchronized void fill(int track, int untilSequence) {
         if (nextSequence[track] == 0) {
             nextSequence[track] = Math.max(0, untilSequence);
         }
@@ -435,6 +435,11 @@ public final class LiveFiles {
             int end = Math.min(content.length, at + pieceBytes);
             placed.pieces.add(send(track, at, Arrays.copyOfRange(content, at, end)));
         }
+    }
+
+    /** Places a page of the index, which has no name. */
+    public synchronized Piece sendPage(byte[] content) {
+        return send(TrackLayout.ASSET_TRACK, 0, content);
     }
 
     /** Makes the bytes a whole file under a further name. */

@@ -34,9 +34,6 @@ public final class LiveTitle {
     /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
     public static final String LATE_NOTE = "began at";
 
-    /** In those of a programme whose window has grown as long as a running one may. */
-    public static final String FULL_NOTE = "slid";
-
     /** The most fillers that coming back into step with other rungs is worth. */
     static final int MOST_FILLERS = 1024;
 
@@ -46,8 +43,8 @@ public final class LiveTitle {
     /** The same for a track that is no rung, and for a rung that starts ahead of the first. */
     private static final int SLACK = 16;
 
-    /** In all the windows together, which keeps an index within what a small box has memory for. */
-    private static final int MOST_SEGMENTS = 50_000;
+    /** So far back a track has room for a past that is read late: over a day of 2 s segments. The rest goes on the asset track. */
+    private static final int PAST_SEGMENTS = 50_000;
 
     /** A track may be in a ladder of each manifest. */
     private record Place(String ladder, int track) {}
@@ -57,7 +54,7 @@ public final class LiveTitle {
     public final LiveTimestamps timestamps;
     public final LiveDates dates;
     public final LiveSeams seams = new LiveSeams();
-    final LiveMixing mixing = new LiveMixing(MOST_SEGMENTS);
+    final LiveMixing mixing = new LiveMixing(PAST_SEGMENTS);
     public final Consumer<String> notices;
     public final InstantSource calendar;
 
@@ -84,9 +81,6 @@ public final class LiveTitle {
     private final Map<String, Integer> starts = new HashMap<>();
 
     private int tracks = TrackLayout.FIRST_MEDIA_TRACK;
-
-    private boolean isWindowFull;
-    private boolean keepsAll;
 
     public LiveTitle(Input input, InstantSource calendar, Consumer<String> notices) {
         this(new PackageFiles(input, true), calendar, notices);
@@ -144,26 +138,6 @@ public final class LiveTitle {
         return tracks;
     }
 
-    /** How many segments each rendition's window may have. */
-    public synchronized int mostSegments() {
-        return keepsAll ? Integer.MAX_VALUE : MOST_SEGMENTS / Math.max(1, tracks - TrackLayout.FIRST_MEDIA_TRACK);
-    }
-
-    /** For one that nobody follows while it grows. */
-    public synchronized void keepAll() {
-        keepsAll = true;
-    }
-
-    public synchronized void onWindowFull() {
-        notes.put(FULL_NOTE, "");
-        if (!isWindowFull) {
-            isWindowFull = true;
-            notices.accept(
-                    "The window has reached %,d segments, and slides from now on; have the encoder keep its start"
-                            .formatted(MOST_SEGMENTS));
-        }
-    }
-
     public synchronized void reserveTracks(int count) {
         tracks = Math.max(tracks, count);
     }
@@ -184,7 +158,7 @@ public final class LiveTitle {
             int ladderNext = nextSequence(ladder);
             // Room is left for a past, which another rung or manifest may list further back.
             int sequence = ladderNext == 0
-                    ? (int) Math.min(number, MOST_SEGMENTS)
+                    ? (int) Math.min(number, PAST_SEGMENTS)
                     : next == 0 ? ladderNext : Math.min(ladderNext, next + SLACK);
             onSequence(track, ladder, number, sequence);
             return sequence;

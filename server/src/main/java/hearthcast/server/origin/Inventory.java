@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * What a title's signed index says must exist. Repair, health, retirement, purging and a live publisher's end all go by it.
  *
  * @param hasEnded whether the edition's publisher wrote no later index
- * @param listed the keys of its files' segments. A channel that was taken over in a new edition lists some of earlier ones.
+ * @param listed the keys of its files' segments and of its pages. A channel that was taken over in a new edition lists some of earlier ones.
  */
 public record Inventory(boolean hasEnded, Set<Long> listed) {
     public static final Inventory NONE = new Inventory(false, Set.of());
@@ -42,13 +42,7 @@ public record Inventory(boolean hasEnded, Set<Long> listed) {
         int title = SegmentKey.title(SegmentCodec.key(signed));
         try {
             TitleIndex index = TitleIndex.fromBytes(signed.content());
-            return new Inventory(
-                    index.hasEnded(),
-                    index.files().values().stream()
-                            .flatMap(List::stream)
-                            .filter(piece -> piece.inline() == null)
-                            .map(piece -> piece.key(title))
-                            .collect(Collectors.toSet()));
+            return new Inventory(index.hasEnded(), index.keys(title).boxed().collect(Collectors.toSet()));
         } catch (IOException _) {
             return null;
         }

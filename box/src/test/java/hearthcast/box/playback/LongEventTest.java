@@ -3,23 +3,17 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.channel.LiveChannel;
-import hearthcast.publisher.channel.LiveChannel.State;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An event outgrows the window that a running index may have. Idle renditions leave each only 200 segments of that. */
-class FullWindowTest extends ChannelStage {
+/** An event outgrows one index, and its past goes into pages. Idle renditions and long tags make those fill sooner. */
+class LongEventTest extends EventStage {
     private static final int IDLE = 249;
-
-    private String padding = "";
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -35,6 +29,7 @@ class FullWindowTest extends ChannelStage {
 
         assertThat(cluster.text("tv/v.m3u8")).contains("\n0.ts", "\n299.ts", "EVENT", "ENDLIST");
         assertThat(cluster.text("tv/0.ts")).isEqualTo("video 0");
+        assertThat(cluster.text("tv/150.ts")).isEqualTo("video 150");
     }
 
     @Test
@@ -59,7 +54,6 @@ class FullWindowTest extends ChannelStage {
             nowMs += SEGMENT_MS - STEP_MS;
             pass(n % 10 == 0 || n == 149 ? STEP_MS : 0);
         }
-        assertThat(notices).anyMatch(notice -> notice.contains("slides from now on"));
 
         encoder.end(HIGH);
         passUntilEnded(channel);
@@ -69,23 +63,12 @@ class FullWindowTest extends ChannelStage {
     }
 
     @Test
-    void theRecordingStaysIfSmallBoxesCouldNotPlayAllOfIt() throws Exception {
-        overfillWithLongTags();
-
-        assertThat(notices.getLast()).contains("stays as it is", "1 GB");
-        assertThat(text("v.m3u8").lines()).contains("100.ts", "#EXT-X-ENDLIST");
-        assertThat(cluster.current("tv").id()).isZero();
-        assertThat(SegmentKey.title(cluster.stored.lastKey())).isZero();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "one index holds the whole recording, and must fit a small box",
-            withExceptions = AssertionError.class)
     void aRecordingOfAnyLengthHasItsStart() throws Exception {
         overfillWithLongTags();
 
-        assertThat(cluster.text("tv/v.m3u8").lines().anyMatch("0.ts"::equals)).isTrue();
+        assertThat(cluster.text("tv/v.m3u8").equals(Files.readString(encoder.folder.resolve("v.m3u8"))))
+                .isTrue();
+        assertThat(cluster.current("tv").id()).as("it is sent once").isZero();
     }
 
     private void overfillWithLongTags() throws Exception {
@@ -111,30 +94,7 @@ class FullWindowTest extends ChannelStage {
         passSeconds(25);
         list(300, "");
         passSeconds(2);
-        assertThat(text("v.m3u8")).contains("MEDIA-SEQUENCE:100\n");
+        assertThat(index().pages().texts()).isNotEmpty();
         return channel;
-    }
-
-    private void list(int segments, String end) throws IOException {
-        encoder.write(
-                "v.m3u8",
-                IntStream.range(0, segments)
-                        .mapToObj(n -> padding + "#EXTINF:2,\n" + n + ".ts\n")
-                        .collect(Collectors.joining(
-                                "", "#EXTM3U\n#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-TARGETDURATION:2\n", end)));
-    }
-
-    private void passUntilEnded(LiveChannel channel) throws IOException {
-        for (int s = 0; s < 200 && states.get(channel) != State.ENDED; s++) {
-            passSeconds(1);
-        }
-        assertThat(states).containsEntry(channel, State.ENDED);
-    }
-
-    private void passSeconds(int seconds) throws IOException {
-        for (int s = 0; s < seconds; s++) {
-            pass(STEP_MS);
-            nowMs += 1000 - STEP_MS;
-        }
     }
 }
