@@ -84,6 +84,16 @@ final class SourceOptions {
     List<String> linkHosts = new ArrayList<>();
 
     /**
+     * Keeps a token from homes that nothing shows to be one, such as a folder with an ordinary name. Off, since only the
+     * operator knows. Name each such token. No gain was measured. See journal/cannot-tell-in-publishing.md.
+     */
+    @Option(
+            names = "--secret",
+            paramLabel = "WORD",
+            description = "A token that no home may see, as a folder of the URL may be. May be repeated.")
+    List<String> secretWords = new ArrayList<>();
+
+    /**
      * Publishes a package whose keys' URLs, ads or versions are other at each reading. Off, since one that is being replaced
      * looks the same, and would not play. Turn it on for a source that stamps its key server's URLs, or picks ads for each
      * session. No gain was measured. See journal/changing-sources.md.
@@ -130,6 +140,7 @@ final class SourceOptions {
                 copyKeys ? Keys.ALL : leaveKeys ? Keys.LOCAL_FILES : Keys.OPEN_FILES,
                 flags.keySet().stream().filter(flags::get).collect(Collectors.toSet()),
                 linkHosts.stream().map(SourceAccess::parseHost).toList(),
+                secretWords,
                 Sha256.hex(cluster.manifestSigningKey().getEncoded()));
     }
 }

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param manifests paths or URLs of top playlists and MPDs; the first one's folder is the title's
  * @param linkHosts the hosts to which a private source's links may lead players
+ * @param secretWords what the operator calls credentials, since no source can be asked whether a folder is one
  * @param secret what a cluster's publishers share and no home has, for the names of a live stream's files
  */
 public record Input(
-        List<String> manifests, SourceAccess access, Keys keys, Set<Flag> flags, List<Host> linkHosts, String secret) {
+        List<String> manifests, SourceAccess access, Keys keys, Set<Flag> flags, List<Host> linkHosts, List<String> secretWords, String secret) {
     /** What the operator vouches for, since no reader of the source can tell. */
     public enum Flag {
         /** Its names, links and tags hold no tokens. */
@@ -52,10 +53,24 @@ public record Input(
         this(manifests, access, keys, Set.of(flags), List.of(), "");
     }
 
+    public Input(
+            List<String> manifests, SourceAccess access, Keys keys, Set<Flag> flags, List<Host> linkHosts, String secret) {
+        this(manifests, access, keys, flags, linkHosts, List.of(), secret);
+    }
+
     public Input {
         manifests = List.copyOf(manifests);
         flags = Set.copyOf(flags);
         linkHosts = List.copyOf(linkHosts);
+        secretWords = List.copyOf(secretWords);
+        if (secretWords.stream().anyMatch(word -> word.length() < SourceTokens.LEAST_WORD_CHARS)) {
+            throw new BadInput("a --secret needs " + SourceTokens.LEAST_WORD_CHARS
+                    + " characters, or manifests would have it by chance");
+        }
+    }
+
+    public Input withSecretWords(List<String> words) {
+        return new Input(manifests, access, keys, flags, linkHosts, words, secret);
     }
 
     boolean has(Flag flag) {

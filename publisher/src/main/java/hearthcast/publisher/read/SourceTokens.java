@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The credentials with which a package is fetched, in the spellings in which its source may repeat them. For one thread.
  *
- * <p>A value counts if its name says that it is a credential. For a private source, so does every other that was given and is
+ * <p>A value counts if the operator or its name says that it is a credential. For a private source, so does every other that was given and is
  * too long to be in a manifest by chance. Of the rest the source is asked, once one is found where it might be a token.
  */
 final class SourceTokens {
@@ -51,7 +51,7 @@ final class SourceTokens {
     private static final int LEAST_UNNAMED_CHARS = 12;
 
     /** A shorter one is guessed in moments. */
-    private static final int LEAST_WORD_CHARS = 4;
+    static final int LEAST_WORD_CHARS = 4;
 
     private static final Pattern CREDENTIAL = Pattern.compile(
             "(?i)auth(?!or$)|token|secret|pass|sig(?:nature)?$|hmac|hdn|credential|jwt|(?:^|api.?|access.?)key$");
@@ -112,6 +112,7 @@ final class SourceTokens {
         this.admits = admits;
         this.repeated = repeated;
         spellings.addAll(earlier);
+        input.secretWords().forEach(this::addSecret);
         input.access().headers().forEach(this::addHeader);
         input.manifests().stream().map(Input::url).filter(Objects::nonNull).forEach(url -> add(url, true));
     }
@@ -124,7 +125,7 @@ final class SourceTokens {
         return TIME.matcher(value).matches();
     }
 
-    static boolean looksRandom(String value) {
+    private static boolean looksRandom(String value) {
         return RANDOM.matcher(value).lookingAt();
     }
 
@@ -198,6 +199,12 @@ final class SourceTokens {
         Stream.of(Locator.folderOf(url.getRawPath()).split("/"))
                 .filter(step -> isGiven && isPrivate && looksRandom(step))
                 .forEach(folders::add);
+    }
+
+    /** The base64 of a short word's last bytes would stand anywhere. */
+    private void addSecret(String word) {
+        spellings.add(word);
+        spellingsOf(word).stream().filter(one -> one.length() >= LEAST_CHARS).forEach(spellings::add);
     }
 
     private void addHeader(Header header) {

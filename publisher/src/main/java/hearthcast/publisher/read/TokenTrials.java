@@ -1,5 +1,8 @@
 package hearthcast.publisher.read;
 
+import hearthcast.server.source.HttpSource.Body;
+import hearthcast.server.format.Format;
+import java.util.Set;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.HttpSource.Patience;
@@ -20,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a source whether a value is a credential, where neither its name nor its length says so. It is one if a stranger is
- * denied without it, and not with it; or if nobody could guess it, and a stranger gets the file only with it. Thread-safe.
+ * denied without it, and not with it; or gets the file only with it. An id that chooses the file looks the same, and so counts too.
+ * Thread-safe.
  */
 final class TokenTrials {
     private static final int MOST_VERDICTS = 4096;
+
+    /** What a source may answer a stranger with, under status 200. */
+    private static final Set<Format> MESSAGES = Set.of(Format.MARKUP, Format.JSON, Format.TEXT, Format.EMPTY);
 
     /**
      * A value that a file is fetched with.
@@ -59,8 +66,7 @@ final class TokenTrials {
             boolean admits = switch (askAsStranger(suspect, false)) {
                 case SERVED -> false;
                 case DENIED -> askAsStranger(suspect, true) != Outcome.DENIED;
-                case UNSERVED ->
-                    SourceTokens.looksRandom(suspect.value) && askAsStranger(suspect, true) == Outcome.SERVED;
+                case UNSERVED -> askAsStranger(suspect, true) == Outcome.SERVED;
             };
             verdicts.put(suspect.value, admits);
             return admits;
@@ -85,8 +91,10 @@ final class TokenTrials {
                         Stream.ofNullable(hasIt ? suspect.header : null))
                 .toList();
         try {
-            ask(headers, URI.create(Urls.shown(suspect.url) + (query.isEmpty() ? "" : "?" + query)));
-            return Outcome.SERVED;
+            Format given = ask(headers, URI.create(Urls.shown(suspect.url) + (query.isEmpty() ? "" : "?" + query)));
+            return MESSAGES.contains(given) && given != ask(access.headers(), suspect.url)
+                    ? Outcome.UNSERVED
+                    : Outcome.SERVED;
         } catch (Refused e) {
             return e.isDenial() ? Outcome.DENIED : Outcome.UNSERVED;
         } catch (IOException _) {
@@ -95,8 +103,9 @@ final class TokenTrials {
         }
     }
 
-    private void ask(List<Header> headers, URI url) throws IOException {
+    private Format ask(List<Header> headers, URI url) throws IOException {
         var caller = new SourceAccess(access.hosts(), headers, access.authorities(), new SourceAccess.Session());
-        var _ = new HttpSource(caller, patience, true).once().stat(url, FileRole.ANYTHING);
+        Body head = new HttpSource(caller, patience, true).once().head(url, FileRole.ANYTHING);
+        return Format.of(head.bytes(), head.bytes().length == head.stat().size());
     }
 }
