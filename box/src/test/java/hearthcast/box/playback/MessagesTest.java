@@ -39,10 +39,36 @@ class MessagesTest extends CdnStage {
                 .hasMessageContainingAll("503.ts", "error message");
     }
 
-    @Test
-    @ExpectedToFail(value = "without the key, nothing tells it from a segment", withExceptions = AssertionError.class)
-    void soIsOneOfASizeThatASegmentCanHave() throws Exception {
-        oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(5).length, true);
+    @ParameterizedTest
+    @CsvSource({"5, true", "21, true", "5, false"})
+    void soIsOneOfASizeThatASegmentCanHave(int packets, boolean sizesVary) throws Exception {
+        oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(packets).length, sizesVary);
+    }
+
+    /** ffmpeg puts two seconds of silence in 15 packets. */
+    @ParameterizedTest
+    @CsvSource({"v.m3u8, 0.04, 3", "a.m3u8, 2, 15"})
+    void aSmallSegmentIsNoMessageIfItIsOneFrameOrSilence(String playlist, String seconds, int packets) throws Exception {
+        String key = "#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n";
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok("""
+                    #EXTM3U
+                    #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="a.m3u8"
+                    #EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO="a"
+                    v.m3u8
+                    """);
+            case "v.m3u8", "a.m3u8" ->
+                ok(window(0, WINDOW, key, n -> ask.name() + n + ".ts")
+                        .replace("2,\n" + playlist + "503.ts", seconds + ",\nsmall.ts"));
+            case "small.ts" -> ok(sealed(packets));
+            default -> ok(sealed(Integer.parseInt(ask.name().replaceAll(".*m3u8|\\.ts", ""))));
+        };
+        start("/top.m3u8");
+        run(12);
+
+        assertThat(playlist(playlist)).contains("small.ts").doesNotContain("#EXT-X-GAP");
+        assertThat(new Edition(new Input(List.of(cdn.url("/top.m3u8").toString()), cdn.access())).segments())
+                .isEqualTo(1 + 2 * WINDOW);
     }
 
     @ParameterizedTest

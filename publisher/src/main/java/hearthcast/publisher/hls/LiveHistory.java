@@ -223,7 +223,7 @@ final class LiveHistory {
             Owed one = end.getFirst();
             Segment segment = listed.get((int) (one.number - first));
             Reference file = segment.reference();
-            Content content = file == null ? null : track.tryRead(file);
+            Content content = file == null ? null : track.tryRead(file, segment.durationMs());
             boolean isFetched = file != null && file.url() != null;
             if (isOldest && content == null && !segment.optional()) {
                 hasOldest = false;

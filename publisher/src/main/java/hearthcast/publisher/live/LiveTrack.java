@@ -493,8 +493,13 @@ public final class LiveTrack {
 
     /** Null if it cannot be read. */
     public @Nullable Content tryRead(Reference file) {
+        return tryRead(file, 0);
+    }
+
+    /** The same for a segment that is to be published. */
+    public @Nullable Content tryRead(Reference file, int durationMs) {
         try {
-            return gate.read(file, role);
+            return gate.read(file, durationMs, role, isSound);
         } catch (BadInput | UncheckedIOException _) {
             return null;
         }
@@ -579,7 +584,7 @@ public final class LiveTrack {
         Content content = trouble.attempt(() -> {
             title.files.checkKind(file);
             try {
-                return gate.read(file, role);
+                return gate.read(file, segment.durationMs(), role, isSound);
             } catch (BadInput e) {
                 if (due && PackageFiles.isMissing(e)) {
                     return null;

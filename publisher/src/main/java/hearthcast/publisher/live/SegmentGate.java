@@ -48,8 +48,8 @@ public final class SegmentGate {
                 .toList();
     }
 
-    /** {@code role} is what the manifest says of the rendition's segments. */
-    public Content read(Reference listed, FileRole role) {
+    /** The others are what its manifest says, with 0 for a duration that is not at hand. */
+    public Content read(Reference listed, int durationMs, FileRole role, boolean isSound) {
         Shape before = shown;
         Reference file = listed.as(role == FileRole.SEGMENT ? FileRole.beside(Set.of(before.format())) : role);
         Content content = source.read(file, PackageFiles.MAX_FILE_BYTES);
@@ -60,8 +60,8 @@ public final class SegmentGate {
             source.checkSegment(file, shape, Set.of(isFirstInDoubt ? beside(file, shape, content.bytes()) : before));
         }
         if (role != FileRole.SUBTITLES) {
-            source.checkSize(file, shape, content.bytes().length, sizes);
-            sizes.note(shape, content.bytes().length);
+            source.checkSize(file, sizes.allow(shape, content.bytes().length, durationMs, isSound));
+            sizes.note(shape, content.bytes().length, durationMs);
         }
         if (shape.format() != Format.EMPTY) {
             shown = shape;
@@ -81,7 +81,7 @@ public final class SegmentGate {
             byte[] bytes = other.path().equals(file.path()) ? content : orEmpty(other);
             if (bytes.length > 0 && !Arrays.equals(bytes, content)) {
                 Shape its = shapeOf(other, bytes);
-                sizes.note(its, bytes.length);
+                sizes.note(its, bytes.length, 0);
                 return its;
             }
         }

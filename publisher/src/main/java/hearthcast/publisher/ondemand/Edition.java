@@ -149,6 +149,16 @@ public final class Edition {
         return entries;
     }
 
+    /** Those, and the paths of the manifests that they lead to. */
+    Set<String> manifests() {
+        return texts.keySet();
+    }
+
+    /** The paths of its other files. */
+    Set<String> files() {
+        return stated.files().keySet();
+    }
+
     /** What the operator should know of the package. */
     public List<String> notices() {
         return notices;
@@ -280,12 +290,21 @@ public final class Edition {
             Set<Shape> shapes = there.stream().map(file -> file.shape).collect(Collectors.toSet());
             there.forEach(file -> source.checkSegment(file.reference, file.shape, shapes));
             if (rendition.role() != FileRole.SUBTITLES) {
-                SealedSizes sizes = new SealedSizes();
-                there.forEach(file -> sizes.note(file.shape, file.stat.size()));
-                there.forEach(file -> source.checkSize(file.reference, file.shape, file.stat.size(), sizes));
+                checkSizes(rendition);
             }
         }
         files.values().forEach(file -> source.checkInitialization(file.reference, file.shape));
+    }
+
+    private void checkSizes(Rendition rendition) {
+        List<Segment> there = rendition.segments().stream().filter(this::isThere).toList();
+        boolean isSound = rendition.role() == FileRole.SOUND_OR_VIDEO && rendition.grade() == null;
+        SealedSizes sizes = new SealedSizes();
+        there.forEach(one -> sizes.note(fileOf(one).shape, fileOf(one).stat.size(), one.durationMs()));
+        for (Segment one : there) {
+            FirstLook file = fileOf(one);
+            source.checkSize(file.reference, sizes.allow(file.shape, file.stat.size(), one.durationMs(), isSound));
+        }
     }
 
     /** One of no stated kind may be subtitles, which may be empty. That is settled once all its files have been seen. */

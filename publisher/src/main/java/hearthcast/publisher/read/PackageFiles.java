@@ -284,9 +284,9 @@ public final class PackageFiles {
         segmentFormats.add(shape.format());
     }
 
-    /** The same by its size, if it is a whole file of sound or video. */
-    public void checkSize(Reference file, Shape shape, long size, SealedSizes others) {
-        if (judges(file) && file.isWhole() && !others.allow(shape, size)) {
+    /** The same if it is a whole file of sound or video, and {@link SealedSizes} finds that its size does not fit. */
+    public void checkSize(Reference file, boolean fits) {
+        if (judges(file) && file.isWhole() && !fits) {
             throw bad(file.where(), file.shown() + ": " + file.role().refusal(), null);
         }
     }
