@@ -148,6 +148,7 @@ public final class PlaylistReader {
             throw lastRefusal;
         }
         if (locator.mayFetch()) {
+            checkPathways();
             items.removeAll(items.stream().filter(this::isSpentDefinition).toList());
             locator.onListed(items.stream()
                     .flatMap(item -> Stream.ofNullable(item.reference()))
@@ -156,6 +157,26 @@ public final class PlaylistReader {
             items.removeIf(item -> repeats(item, tokens) && leavesOut(item));
         }
         return new Playlist(path, Locks.tie(new Playlist(path, items, variables)), variables);
+    }
+
+    /** A variant that names none is on the pathway "." (RFC 8216's second edition, 4.4.6.2). */
+    private void checkPathways() {
+        PlaylistLine steering = lines.stream()
+                .filter(line -> line.tag().equals("EXT-X-CONTENT-STEERING"))
+                .findFirst()
+                .orElse(null);
+        List<String> pathways = lines.stream()
+                .filter(line -> line.tag().equals("EXT-X-STREAM-INF"))
+                .map(line -> Objects.requireNonNullElse(line.attribute("PATHWAY-ID"), "."))
+                .distinct()
+                .toList();
+        if (steering != null && pathways.size() > 1) {
+            try {
+                waysOut().onPathways(pathways);
+            } catch (BadInput e) {
+                throw bad(steering, String.valueOf(e.getMessage()));
+            }
+        }
     }
 
     private static boolean repeats(Item item, SourceTokens tokens) {

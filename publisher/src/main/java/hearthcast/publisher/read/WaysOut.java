@@ -65,6 +65,16 @@ final class WaysOut {
         tell("Players do not get " + what + ", which may hold a token; --public-urls passes it.");
     }
 
+    /** For a playlist that steers players among CDNs. Whoever makes its URLs public expects those to stay in reach. */
+    void onPathways(List<String> names) {
+        String loss = "pathways " + String.join(", ", names) + " all lead to the gateway, and none to its own CDN";
+        if (source != null && web == null) {
+            throw new BadInput("its " + loss + "; publish a top playlist with one pathway, which may be a local file"
+                    + " with its URLs, and give a CDN to `set --fallback`");
+        }
+        tell("The steering " + loss + ".");
+    }
+
     /** How a player reaches at the source something that playing does not need. Null if the link is to be left out. */
     @Nullable
     String link(String uri) {
