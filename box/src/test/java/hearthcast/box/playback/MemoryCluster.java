@@ -359,7 +359,9 @@ public final class MemoryCluster
     @Override
     public void list(Title title, Predecessor after) throws IOException {
         Title current = current(title.name());
-        if (current == null || current.id() != after.edition() || standbys(current.id()) > after.mostStandbys()) {
+        if (current == null
+                ? !after.equals(Predecessor.NONE)
+                : current.id() != after.edition() || standbys(current.id()) > after.mostStandbys()) {
             throw new Superseded();
         }
         list(title);

@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import hearthcast.core.catalog.SegmentKey;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -205,9 +206,6 @@ class StandbyTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it lists its new programme whatever has the name by then",
-            withExceptions = AssertionError.class)
     void aStandbyReplacesNoChannelThatStartedWhileItSentItsFirstWindow() throws Exception {
         encoder.segment(0, HIGH, LOW);
         Title first = new LiveStream(encoder.folder.resolve("top.m3u8"), 0, notices::add).start(cluster, "tv", nowMs);
@@ -218,6 +216,8 @@ class StandbyTest extends ChannelStage {
         pass(6_000);
 
         assertThat(cluster.current("tv").programme()).isEqualTo(first.programme());
+        assertThat(states.values()).containsExactly(State.STANDING_BY);
+        assertThat(cluster.stored.keySet()).allMatch(key -> SegmentKey.title(key) == first.id());
     }
 
     @Test

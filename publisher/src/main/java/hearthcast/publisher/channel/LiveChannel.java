@@ -120,6 +120,9 @@ public final class LiveChannel {
     /** Whether {@link #stream} was made for the broadcast that a waiting publisher is now starting. */
     private boolean begun;
 
+    /** What the name led to when it decided to start that. */
+    private Predecessor replaced = Predecessor.NONE;
+
     private String told = "";
 
     /** The edition that a running publisher has moved to and has yet to list, and since when the origins are in doubt. */
@@ -382,7 +385,9 @@ public final class LiveChannel {
     /** Reading the encoder may have taken long, so the catalogue is asked again at the last moment. */
     private boolean findsRunning(long nowMs) throws IOException {
         try {
-            return standsByFor(destination.catalogue().currentNow(name), nowMs);
+            Title current = destination.catalogue().currentNow(name);
+            replaced = current == null ? Predecessor.NONE : new Predecessor(current.id());
+            return standsByFor(current, nowMs);
         } catch (Unauthorized e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -416,9 +421,13 @@ public final class LiveChannel {
             }
         } else if ((begun && stream.hasEdition()) || (isTimeToStart(nowMs) && isReady(nowMs) && !findsRunning(nowMs))) {
             try {
-                title = written(stream.offer(destination, name, null, nowMs));
+                title = written(stream.offer(destination, name, replaced, nowMs));
+            } catch (Superseded e) {
+                onMoved(nowMs);
+                destination.catalogue().discard(stream.described().id(), e);
+                var _ = findsRunning(nowMs);
+                return;
             } catch (BadInput e) {
-                // Another standby may have started it first.
                 onMoved(nowMs);
                 throw new IOException("cannot start " + name + ": " + e.getMessage(), e);
             }

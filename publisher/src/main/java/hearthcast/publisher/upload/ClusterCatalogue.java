@@ -173,6 +173,15 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     @Override
     public void list(Title title, Predecessor after) throws IOException {
+        if (after.equals(Predecessor.NONE)) {
+            // A replica of 0.6.0 would refuse that, so the name is only looked at, at the last moment.
+            Title current = listingNow().titleNamed(title.name());
+            if (current != null && current.id() != title.id()) {
+                throw new Superseded();
+            }
+            list(title);
+            return;
+        }
         try {
             listedVersion.accumulateAndGet(control.commit(asListed(title), after), Math::max);
         } catch (BadInput refusal) {

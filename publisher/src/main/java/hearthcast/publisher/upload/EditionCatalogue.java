@@ -59,7 +59,7 @@ public interface EditionCatalogue {
     /** Lists the title, in place of any other of its name. */
     void list(Title title) throws IOException;
 
-    /** The same for an edition that carries on another's programme. Throws {@link Superseded} if that has changed. */
+    /** The same in place of one edition, or of {@link Predecessor#NONE}. Throws {@link Superseded} if that has changed. */
     void list(Title title, Predecessor after) throws IOException;
 
     /** Returns once players can find what has been listed. */
