@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import tools.jackson.databind.JsonNode;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -225,12 +226,13 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Apply(ClusterSpec spec) && request.optional(STOPPED) != null) {
             command = new Command.ApplyMoving(spec);
         }
-        if (command instanceof Command.Publish(Title title, var after)) {
-            Title next = Programmes.supplied(title, view().pages());
+        if (command instanceof Command.Begin && !request.json(JsonNode.class).has("nonce")) {
+            throw new BadInput("upgrade this publisher: it is of 0.4.0 or earlier, whose restarts break live players");
+        }
+        if (command instanceof Command.Publish(Title next, var _)) {
             for (int edition : Programmes.announcedBefore(next, view().pages())) {
                 log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
             }
-            command = new Command.Publish(next, after);
         }
         return AdminReply.json(log.commit(request.number("request"), command));
     }

@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import hearthcast.client.admin.AdminClient;
+import java.util.Map;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,17 +78,15 @@ class ControlServerTest extends ControlFixture {
     }
 
     @Test
-    void aPublisherThatNamesNoProgrammeBeginsAnotherUnlessItTakesOver() throws Exception {
-        List<Long> programmes = new ArrayList<>();
-        for (String fingerprint : List.of("", Publication.TAKEOVER + "1", "")) {
-            Title edition = new Title(
-                    control.begin("tv", fingerprint, false), "tv", title(0, "").tracks(), true, 0, 0);
-            control.commit(edition);
-            control.commit(edition.withAudience(0, 5));
-            programmes.add(control.listing().titleNamed("tv").programme());
-        }
+    void aPublisherThatDrawsNoNonceIsRefusedByItsVersion() throws Exception {
+        int before = control.begin("tv", "", false);
+        Server leader = dir.spec().controls().get(control.leader().orElseThrow());
+        Map<String, Object> begin = Map.of("type", "Begin", "name", "tv", "fingerprint", "", "inPlace", false);
 
-        assertThat(programmes.get(1)).isEqualTo(programmes.get(0)).isNotEqualTo(programmes.get(2));
+        assertThatThrownBy(() -> AdminClient.operator(dir)
+                        .post(leader, ControlServer.COMMAND + "?request=1", begin, Outcome.class))
+                .hasMessageContainingAll("upgrade this publisher", "0.4.0");
+        assertThat(control.begin("tv", "", false)).isEqualTo(before + 1);
     }
 
     @Test
