@@ -1,5 +1,6 @@
 package hearthcast.app.cli;
 
+import java.util.concurrent.Callable;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Spec;
             "Converts the stopped ledger and control of an earlier release, and payouts/, or else backups.",
             "It keeps what it replaces, and is safe to interrupt and to repeat."
         })
-public final class MigrateCommand implements Runnable {
+public final class MigrateCommand implements Callable<Integer> {
     private static final int MOST_WAIT_S = 86_400;
 
     @Spec
@@ -85,8 +86,32 @@ public final class MigrateCommand implements Runnable {
             description = "Go on though a receipt may be paid twice. It says when it needs this.")
     boolean acceptsReplays;
 
+    /**
+     * Gives the viewer library the titles of 0.4.0 whose order of play it refuses to guess. Off, since it needs the servers
+     * running, where the rest needs them stopped. Run it once afterwards. No gain was measured. See
+     * journal/cannot-tell-in-publishing.md.
+     */
+    @Option(
+            names = "--titles",
+            description = "With the servers running: publishes those titles of 0.4.0 again that may repeat segments.")
+    boolean titles;
+
     @Override
-    public void run() {
+    public Integer call() throws InterruptedException {
+        if (!titles) {
+            convert();
+            return OperatorCommand.DONE;
+        }
+        if (role != null || index != null || data != null || !backups.isEmpty()) {
+            throw new BadInput("--titles goes without a backup, --role, --index or --data");
+        }
+        OperatorCommand running = new MigrateTitles();
+        running.command = command;
+        running.option = cluster;
+        return running.call();
+    }
+
+    private void convert() {
         Options.requireWithin("--wait-s", waitS, 0, MOST_WAIT_S);
         if ((role == null) != (index == null) || (data != null && index == null)) {
             throw new BadInput("give --role and --index together, and --data only with them");

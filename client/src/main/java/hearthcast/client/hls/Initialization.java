@@ -90,7 +90,7 @@ public final class Initialization {
         TitleIndex index = PlayingOrder.index(title, track, fetch);
         Map<Bytes, byte[]> contents = new HashMap<>();
         List<Stretch> stretches = new ArrayList<>();
-        for (StatedStretch stated : PlayingOrder.stated(title, index, track)) {
+        for (StatedStretch stated : PlayingOrder.known(title, index, track)) {
             byte[] content = contents.get(stated.initialization());
             if (content == null) {
                 content = read(title, index, stated.initialization(), fetch);

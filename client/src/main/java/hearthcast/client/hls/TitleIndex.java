@@ -163,12 +163,17 @@ public record TitleIndex(
 
     /** Whether a gateway serves the same published files from both. For titles on demand. */
     public boolean servesTheSameAs(TitleIndex earlier) {
-        Map<String, String> texts = new HashMap<>(earlier.playlists);
-        texts.keySet().removeIf(path -> path.startsWith(EARLIER_ORDERS));
         return entry.equals(earlier.entry)
-                && playlists.equals(texts)
+                && playlists.equals(earlier.manifests())
                 && files.equals(earlier.files)
                 && ladder().equals(earlier.ladder());
+    }
+
+    /** The {@link #playlists}, without what an earlier format kept among them. */
+    public Map<String, String> manifests() {
+        Map<String, String> texts = new HashMap<>(playlists);
+        texts.keySet().removeIf(path -> path.startsWith(EARLIER_ORDERS));
+        return texts;
     }
 
     private List<Rung> ladder() {

@@ -1,5 +1,7 @@
 package hearthcast.publisher.ondemand;
 
+import hearthcast.server.control.Predecessor;
+import hearthcast.publisher.upload.FormerTops;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Sites;
 import hearthcast.client.hls.TrackLayout;
@@ -76,6 +78,9 @@ public final class EditionUpload {
 
         /** The title is about to be committed, though this origin may not have all of it. */
         default void onLeftOut(String title, String origin, String why) {}
+
+        /** Something that the operator should know of a title that has been listed. */
+        default void onNotice(String notice) {}
     }
 
     /** What became of one title of many: either {@code title} or {@code failure} is set. */
@@ -119,8 +124,13 @@ public final class EditionUpload {
     }
 
     public Title publish(Edition edition, String name) throws IOException, InterruptedException {
+        return publish(edition, name, null);
+    }
+
+    /** Throws {@link hearthcast.publisher.upload.Superseded} if the name no longer leads to the edition that it replaces. */
+    Title publish(Edition edition, String name, @Nullable Predecessor replaces) throws IOException, InterruptedException {
         totalBytes.addAndGet(bytes(edition.parts()));
-        Title title = new Job(edition, name).run();
+        Title title = new Job(edition, name, replaces).run();
         destination.catalogue().awaitPlayers();
         return title;
     }
@@ -184,7 +194,7 @@ public final class EditionUpload {
             return new Result(name, null, false, outage);
         }
         try {
-            Job job = new Job(edition, name);
+            Job job = new Job(edition, name, null);
             Title title = job.run();
             return new Result(name, title, job.unchanged, null);
         } catch (IOException e) {
@@ -199,6 +209,10 @@ public final class EditionUpload {
     private final class Job {
         private final Edition edition;
         private final String name;
+
+        /** Null for whichever edition has the name. */
+        private final @Nullable Predecessor replaces;
+
         private final AtomicLong counted = new AtomicLong();
 
         /** Null unless the media stay in place. */
@@ -218,7 +232,8 @@ public final class EditionUpload {
         /** Whether enough origins hold the edition that is listed. */
         private boolean wasSafe;
 
-        Job(Edition edition, String name) {
+        Job(Edition edition, String name, @Nullable Predecessor replaces) {
+this.replaces = replaces;
             this.edition = edition;
             this.name = name;
             this.access = inPlace ? edition.access() : null;
@@ -241,7 +256,14 @@ public final class EditionUpload {
             // A commit that fails may still have happened, so from here on nothing is discarded.
             Title title = new Title(id, name, edition.tracks(), false, 0, 0)
                     .withNonce(destination.catalogue().nonce(id));
-            destination.catalogue().list(title);
+            if (replaces == null) {
+                destination.catalogue().list(title);
+            } else {
+                destination.catalogue().list(title, replaces);
+            }
+            if (current != null) {
+                FormerTops.notice(destination.store(), current, edition.manifests()).ifPresent(listener::onNotice);
+            }
             return title;
         }
 
