@@ -82,6 +82,12 @@ final class ProgressBar implements EditionUpload.Listener {
         }
     }
 
+    @Override
+    public synchronized void onNotice(String notice) {
+        clear();
+        err.println(notice);
+    }
+
     /** Makes room for other output. */
     synchronized void clear() {
         err.print(drawn ? ERASE_LINE : "");

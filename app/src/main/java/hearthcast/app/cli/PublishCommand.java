@@ -1,5 +1,7 @@
 package hearthcast.app.cli;
 
+import hearthcast.publisher.upload.FormerTops;
+import java.util.Comparator;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.hls.Uris;
@@ -280,6 +282,7 @@ public final class PublishCommand extends OperatorCommand {
         LiveChannel.State last = LiveLoop.run(channel, () -> control.listing().titleNamed(title), err(), () -> {
             printPaths(title, channel.entries());
             confirmMeanwhile(control);
+            Thread.startVirtualThread(() -> tellOfFormerTops(destination, title, channel.entries()));
         });
         err().println(
                         last == LiveChannel.State.ENDED
@@ -287,6 +290,19 @@ public final class PublishCommand extends OperatorCommand {
                                 : title + " has been unpublished or replaced.");
         if (last == LiveChannel.State.ENDED && !oneCopy) {
             destination.awaitSecondCopy(title, err()::println);
+        }
+    }
+
+    private void tellOfFormerTops(Destination destination, String title, List<String> entries) {
+        try {
+            destination.catalogue().editionsOf(title).stream()
+                    .sorted(Comparator.comparingInt(Title::id).reversed())
+                    .skip(1)
+                    .findFirst()
+                    .flatMap(replaced -> FormerTops.notice(destination.store(), replaced, entries))
+                    .ifPresent(err()::println);
+        } catch (IOException | BadInput _) {
+            // The channel runs on while control is away.
         }
     }
 

@@ -125,6 +125,14 @@ function isSuccessor(text, marks) {
   return marks.size > 0 && own.length > 0 && !own.some((mark) => marks.has(mark));
 }
 
+/** What a playlist's URL gives now. If the title has no such file any more, its folder leads to its top playlist. */
+async function askForTop(url) {
+  const answer = await fetch(url, { cache: "no-store" });
+  const folder = new URL(`/${url.pathname.split("/")[1]}/${url.search}`, url);
+  if (answer.status === 404 && folder.pathname !== url.pathname) return askForTop(folder);
+  return { url, top: `${answer.url} ${await answer.text()}` };
+}
+
 /**
  * `startPosition` is in seconds; hls.js takes -1 for the start, or for the live edge. It holds only in the video that has
  * been played so far, whose `marks` these are.
@@ -157,10 +165,10 @@ function play(playlist, startPosition = -1, marks = new Set()) {
   video.loop = true;
   video.onended = null;
   lookForSuccessor = async () => {
-    const top = await fetch(playlist, { cache: "no-store" }).then(async (answer) => `${answer.url} ${await answer.text()}`).catch(() => "");
+    const { url, top } = await askForTop(playlist).catch(() => ({ top: "" }));
     if (player !== hls || !isSuccessor(top, marks)) return;
     video.loop = false;
-    video.onended = () => play(playlist, -1, marks);
+    video.onended = () => play(url, -1, marks);
     replacement = ["This title has been replaced. The new one plays after the end.", "warn"];
     if (video.ended) video.onended();
     else sayNews();

@@ -1,5 +1,7 @@
 package hearthcast.app.demo;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +44,7 @@ class PlayerPageTest {
 
     private final Map<String, byte[]> sample = new ConcurrentHashMap<>();
     private volatile String source = REFUSE;
+    private volatile String filmsTop = "360p/index.m3u8";
     private volatile int edition = 1;
     private volatile int oldestEdition = 1;
 
@@ -79,19 +82,22 @@ class PlayerPageTest {
         site.stop(0);
     }
 
-    @Test
-    void aReplacedTitleIsFinishedAndItsSuccessorPlayedFromItsStart() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"360p/index.m3u8", "360p/other.m3u8"})
+    void aReplacedTitleIsFinishedAndItsSuccessorPlayedFromItsStart(String successorsTop) throws Exception {
         source = "peer";
         try (Tab tab = new Tab(scratch)) {
             tab.open(origin + "/index.html?play=film/360p/index.m3u8");
             tab.awaitText("#arrivals", "peer");
 
+            sample.put(successorsTop, sample.remove("360p/index.m3u8"));
+            filmsTop = successorsTop;
             edition = 2;
             tab.awaitText("#trouble", "The new one plays after the end");
             assertThat(firstSegments).containsOnlyKeys(1);
             tab.evaluate("document.querySelector('video').currentTime = 59");
             tab.awaitText("#trouble", "this is the new one");
-            tab.awaitText("#arrivals tbody", "^0\\d\\.m4s");
+            tab.awaitText("#arrivals tbody", "^(360p/)?0\\d\\.m4s");
             assertThat(firstSegments).containsEntry(2, "360p/00.m4s");
         }
     }
@@ -213,6 +219,11 @@ class PlayerPageTest {
                     200,
                     MPD.replace("EDITION", isNamed ? named.group(1) : "" + edition)
                             .getBytes(UTF_8));
+        } else if (file.isEmpty()) {
+            exchange.getResponseHeaders().set("Location", "/film/" + filmsTop);
+            send(exchange, 302, "moved".getBytes(UTF_8));
+        } else if (!sample.containsKey(file)) {
+            send(exchange, 404, "no such file".getBytes(UTF_8));
         } else if (!isNamed) {
             String playlist = new String(sample.get(file), UTF_8).replace(".m4s", ".m4s?hearthcast-edition=" + edition);
             send(exchange, 200, playlist.getBytes(UTF_8));
