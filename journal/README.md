@@ -71,6 +71,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Reading sources as CDNs serve them](sources.md)
 - [A source's names are private unless they are declared public](private-sources.md)
+- [Where a publisher cannot tell, it refuses](cannot-tell-in-publishing.md)
+- [The publisher's packages](publisher-packages.md)
 - [Accepting a fetched file by its structure](accepting-by-structure.md)
 - [Five things that a publisher cannot tell](changing-sources.md)
 - [Editions: drafts, old editions and titles in place](editions.md)

@@ -21,7 +21,9 @@ final class MigrateTitles extends OperatorCommand {
         ProgressBar bar = ProgressBar.on(command.commandLine().getErr());
         try (ClusterDestination destination = new ClusterDestination(cluster, control)) {
             TitleMigration migration = new TitleMigration(
-                    destination, new EditionUpload(destination, bar), cluster.path().resolve(SCRATCH));
+                    destination,
+                    new EditionUpload(destination, bar),
+                    cluster.path().resolve(SCRATCH));
             for (Title title : control.listing().titles()) {
                 try {
                     migrated += migration.run(title) ? 1 : 0;

@@ -1,7 +1,5 @@
 package hearthcast.app.cli;
 
-import hearthcast.publisher.upload.FormerTops;
-import java.util.Comparator;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.hls.Uris;
@@ -18,12 +16,14 @@ import hearthcast.publisher.ondemand.Preheat;
 import hearthcast.publisher.ondemand.Stamps;
 import hearthcast.publisher.upload.ClusterDestination;
 import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.FormerTops;
 import hearthcast.server.control.ControlClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -11,11 +11,9 @@ import hearthcast.server.format.Samples;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source's error message is no segment, though it comes with status 200 and is no text. */
 class MessagesTest extends CdnStage {
@@ -48,7 +46,8 @@ class MessagesTest extends CdnStage {
     /** ffmpeg puts two seconds of silence in 15 packets. */
     @ParameterizedTest
     @CsvSource({"v.m3u8, 0.04, 3", "a.m3u8, 2, 15"})
-    void aSmallSegmentIsNoMessageIfItIsOneFrameOrSilence(String playlist, String seconds, int packets) throws Exception {
+    void aSmallSegmentIsNoMessageIfItIsOneFrameOrSilence(String playlist, String seconds, int packets)
+            throws Exception {
         String key = "#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n";
         cdn.script = ask -> switch (ask.name()) {
             case "top.m3u8" -> ok("""

@@ -1,6 +1,5 @@
 package hearthcast.box.playback;
 
-import hearthcast.core.catalog.SegmentKey;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;

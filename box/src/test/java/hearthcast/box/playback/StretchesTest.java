@@ -1,33 +1,32 @@
 package hearthcast.box.playback;
 
-import java.util.Random;
-import hearthcast.publisher.ondemand.EditionUpload;
-import hearthcast.publisher.ondemand.TitleMigration;
-import hearthcast.client.hls.PlayingOrder;
-import hearthcast.common.io.DurableFiles;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.hls.Initialization;
+import hearthcast.client.hls.PlayingOrder;
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.ondemand.TitleMigration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The library gives each segment of a rendition the initialisation that its manifest names for it. */
 class StretchesTest extends PackageStage {
@@ -219,9 +218,12 @@ class StretchesTest extends PackageStage {
                 String timeline = "><SegmentTimeline><S t='%d' d='1' r='%d'/></SegmentTimeline></SegmentTemplate>"
                         .formatted(first, count - 1);
                 mpd.append("<Period start='PT%dS' %s><AdaptationSet><Representation id='v'>"
-                                .formatted(startS, period == 2 || random.nextBoolean() ? "duration='PT" + count + "S'" : ""))
-                        .append("<SegmentTemplate initialization='%c.mp4' startNumber='%d' presentationTimeOffset='%<d' "
-                                .formatted('A' + period, first))
+                                .formatted(
+                                        startS,
+                                        period == 2 || random.nextBoolean() ? "duration='PT" + count + "S'" : ""))
+                        .append(
+                                "<SegmentTemplate initialization='%c.mp4' startNumber='%d' presentationTimeOffset='%<d' "
+                                        .formatted('A' + period, first))
                         .append(form == 0 ? "media='$Time$.mp4'" : "media='$Number$.mp4'")
                         .append(form == 2 ? " duration='1'/>" : timeline)
                         .append("</Representation></AdaptationSet></Period>");
@@ -244,7 +246,9 @@ class StretchesTest extends PackageStage {
     @Test
     void soIsOneWhosePlaylistsDisagree() throws Exception {
         write("lo.m3u8", playlist(map("A"), "1.mp4", "2.mp4", "1.mp4"));
-        write("hi.m3u8", playlist("#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n" + map("B"), "1.mp4", "2.mp4", "3.mp4"));
+        write(
+                "hi.m3u8",
+                playlist("#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n" + map("B"), "1.mp4", "2.mp4", "3.mp4"));
         write("k.key", "0123456789abcdef");
         Title title = publish(new Edition(write("top.m3u8", master("lo.m3u8", "hi.m3u8"))));
         age(title, Map.of());

@@ -1,25 +1,25 @@
 package hearthcast.client.hls;
 
-import java.util.function.Supplier;
-import java.time.format.DateTimeParseException;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import hearthcast.client.hls.StatedStretch.Bytes;
 import hearthcast.client.hls.StatedStretch.Segment;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -97,8 +97,7 @@ final class EarlierOrders {
         private long namersOf(String file) {
             Set<Integer> listing = listers.getOrDefault(file, Set.of());
             return IntStream.range(0, all.size())
-                    .filter(at -> listing.contains(at)
-                            || all.get(at).mayName(file))
+                    .filter(at -> listing.contains(at) || all.get(at).mayName(file))
                     .count();
         }
     }
@@ -153,7 +152,8 @@ final class EarlierOrders {
         }
         for (var text : index.playlists().entrySet()) {
             if (TitleIndex.isMpd(text.getValue())
-                    && readMpd(text.getKey(), text.getValue()).mayRepeat(index.files().keySet())) {
+                    && readMpd(text.getKey(), text.getValue())
+                            .mayRepeat(index.files().keySet())) {
                 return false;
             }
         }
@@ -299,15 +299,21 @@ final class EarlierOrders {
         String repeats = Objects.requireNonNullElse(entry.getAttributeValue(null, "r"), "0");
         String from = Objects.requireNonNullElse(entry.getAttributeValue(null, "t"), level.getOrDefault(UNTIL, ""));
         long count = 1 + number(repeats);
-        level.put(UNTIL, Long.toString(number(from) + count * number(Objects.toString(entry.getAttributeValue(null, "d")))));
-        level.merge(COUNT, "", (before, _) -> before.isEmpty() || repeats.contains("-") ? "" : Long.toString(number(before) + count));
+        level.put(
+                UNTIL,
+                Long.toString(number(from) + count * number(Objects.toString(entry.getAttributeValue(null, "d")))));
+        level.merge(
+                COUNT,
+                "",
+                (before, _) -> before.isEmpty() || repeats.contains("-") ? "" : Long.toString(number(before) + count));
     }
 
     /** The longer, if its own duration and the next one's start disagree. Not above 0 if neither is given. */
     private static long lengthMs(List<Times> periods, int at) {
         Times own = periods.get(at);
         boolean hasStart = at == 0 || own.startMs >= 0;
-        long untilNextMs = hasStart && at + 1 < periods.size() ? periods.get(at + 1).startMs - Math.max(0, own.startMs) : -1;
+        long untilNextMs =
+                hasStart && at + 1 < periods.size() ? periods.get(at + 1).startMs - Math.max(0, own.startMs) : -1;
         return Math.max(own.durationMs, untilNextMs);
     }
 
@@ -367,7 +373,7 @@ final class EarlierOrders {
                     Map<String, String> one = levels.pop();
                     if (name.equals("Representation")) {
                         int period = periods.size() - 1;
-all.add(() -> series(one, lengthMs(periods, period)));
+                        all.add(() -> series(one, lengthMs(periods, period)));
                     }
                 } else if (xml.isStartElement() && name.equals("SegmentTimeline")) {
                     isFirstRun = true;
@@ -387,7 +393,9 @@ all.add(() -> series(one, lengthMs(periods, period)));
                     }
                     String media = xml.getAttributeValue(null, "media");
                     if (name.equals("Period")) {
-                        periods.add(new Times(millis(xml.getAttributeValue(null, "start")), millis(xml.getAttributeValue(null, "duration"))));
+                        periods.add(new Times(
+                                millis(xml.getAttributeValue(null, "start")),
+                                millis(xml.getAttributeValue(null, "duration"))));
                     } else if (name.equals("SegmentURL")) {
                         String file = resolve(levels.getFirst().getOrDefault("base", ""), Objects.toString(media, ""));
                         listers.computeIfAbsent(file, _ -> new HashSet<>()).add(all.size());

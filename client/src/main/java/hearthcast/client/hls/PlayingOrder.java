@@ -70,8 +70,9 @@ public final class PlayingOrder {
 
     static List<StatedStretch> known(Title title, TitleIndex index, int track) throws IOException {
         if (!isKnown(title, index, track)) {
-            throw new IOException("'" + title.name() + "' may repeat segments that its index, of 0.4.0 or earlier, lists"
-                    + " once; its operator has to run `hearthcast migrate --titles`");
+            throw new IOException(
+                    "'" + title.name() + "' may repeat segments that its index, of 0.4.0 or earlier, lists"
+                            + " once; its operator has to run `hearthcast migrate --titles`");
         }
         return stated(title, index, track);
     }

@@ -297,7 +297,8 @@ public final class Edition {
     }
 
     private void checkSizes(Rendition rendition) {
-        List<Segment> there = rendition.segments().stream().filter(this::isThere).toList();
+        List<Segment> there =
+                rendition.segments().stream().filter(this::isThere).toList();
         boolean isSound = rendition.role() == FileRole.SOUND_OR_VIDEO && rendition.grade() == null;
         SealedSizes sizes = new SealedSizes();
         there.forEach(one -> sizes.note(fileOf(one).shape, fileOf(one).stat.size(), one.durationMs()));

@@ -1,7 +1,5 @@
 package hearthcast.publisher.ondemand;
 
-import hearthcast.server.control.Predecessor;
-import hearthcast.publisher.upload.FormerTops;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Sites;
 import hearthcast.client.hls.TrackLayout;
@@ -11,7 +9,9 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.upload.Destination;
 import hearthcast.publisher.upload.EditionPart;
+import hearthcast.publisher.upload.FormerTops;
 import hearthcast.publisher.upload.Stocktake;
+import hearthcast.server.control.Predecessor;
 import hearthcast.server.origin.SourceLink;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
@@ -128,7 +128,8 @@ public final class EditionUpload {
     }
 
     /** Throws {@link hearthcast.publisher.upload.Superseded} if the name no longer leads to the edition that it replaces. */
-    Title publish(Edition edition, String name, @Nullable Predecessor replaces) throws IOException, InterruptedException {
+    Title publish(Edition edition, String name, @Nullable Predecessor replaces)
+            throws IOException, InterruptedException {
         totalBytes.addAndGet(bytes(edition.parts()));
         Title title = new Job(edition, name, replaces).run();
         destination.catalogue().awaitPlayers();
@@ -233,7 +234,7 @@ public final class EditionUpload {
         private boolean wasSafe;
 
         Job(Edition edition, String name, @Nullable Predecessor replaces) {
-this.replaces = replaces;
+            this.replaces = replaces;
             this.edition = edition;
             this.name = name;
             this.access = inPlace ? edition.access() : null;
@@ -262,7 +263,8 @@ this.replaces = replaces;
                 destination.catalogue().list(title, replaces);
             }
             if (current != null) {
-                FormerTops.notice(destination.store(), current, edition.manifests()).ifPresent(listener::onNotice);
+                FormerTops.notice(destination.store(), current, edition.manifests())
+                        .ifPresent(listener::onNotice);
             }
             return title;
         }

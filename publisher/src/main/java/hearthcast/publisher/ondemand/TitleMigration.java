@@ -55,7 +55,8 @@ public final class TitleMigration {
             Edition edition = new Edition(writeOut(title, index, folder));
             if (!edition.files().containsAll(index.files().keySet())
                     || !edition.manifests().containsAll(index.manifests().keySet())) {
-                throw new BadInput("its manifests do not lead to all of its files, so publish it again from its source");
+                throw new BadInput(
+                        "its manifests do not lead to all of its files, so publish it again from its source");
             }
             upload.publish(edition, title.name(), new Predecessor(title.id()));
             return true;

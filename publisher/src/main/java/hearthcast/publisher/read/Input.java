@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param secret what a cluster's publishers share and no home has, for the names of a live stream's files
  */
 public record Input(
-        List<String> manifests, SourceAccess access, Keys keys, Set<Flag> flags, List<Host> linkHosts, List<String> secretWords, String secret) {
+        List<String> manifests,
+        SourceAccess access,
+        Keys keys,
+        Set<Flag> flags,
+        List<Host> linkHosts,
+        List<String> secretWords,
+        String secret) {
     /** What the operator vouches for, since no reader of the source can tell. */
     public enum Flag {
         /** Its names, links and tags hold no tokens. */
@@ -54,7 +60,12 @@ public record Input(
     }
 
     public Input(
-            List<String> manifests, SourceAccess access, Keys keys, Set<Flag> flags, List<Host> linkHosts, String secret) {
+            List<String> manifests,
+            SourceAccess access,
+            Keys keys,
+            Set<Flag> flags,
+            List<Host> linkHosts,
+            String secret) {
         this(manifests, access, keys, flags, linkHosts, List.of(), secret);
     }
 

@@ -1,10 +1,9 @@
 package hearthcast.publisher.read;
 
-import hearthcast.server.source.HttpSource.Body;
-import hearthcast.server.format.Format;
-import java.util.Set;
 import hearthcast.server.format.FileRole;
+import hearthcast.server.format.Format;
 import hearthcast.server.source.HttpSource;
+import hearthcast.server.source.HttpSource.Body;
 import hearthcast.server.source.HttpSource.Patience;
 import hearthcast.server.source.HttpSource.Refused;
 import hearthcast.server.source.SourceAccess;
@@ -15,6 +14,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;

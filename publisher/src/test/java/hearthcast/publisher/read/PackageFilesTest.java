@@ -42,7 +42,8 @@ class PackageFilesTest {
             Reference file = Reference.whole(Kind.SEGMENT, "a.ts", cdn.url("/a.ts"), "");
             gate.onListed(0, List.of(new Segment(file, 0, 20_000, false)));
 
-            assertThat(gate.read(file, 0, FileRole.SOUND_OR_VIDEO, false).bytes()).hasSize(2);
+            assertThat(gate.read(file, 0, FileRole.SOUND_OR_VIDEO, false).bytes())
+                    .hasSize(2);
         }
     }
 }

@@ -79,11 +79,12 @@ class PathwaysTest {
         String variant = "#EXT-X-STREAM-INF:BANDWIDTH=8000%s\n%s\n";
         String top = "#EXTM3U\n" + steering + variant.formatted(first, cdn.url("/east/v.m3u8"))
                 + variant.formatted(second, cdn.url("/west/v.m3u8"));
-        cdn.script = ask -> ok(switch (ask.name()) {
-            case "top.m3u8" -> top;
-            case "v.m3u8" -> "#EXTM3U\n#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n";
-            default -> Cdn.media("video");
-        });
+        cdn.script = ask -> ok(
+                switch (ask.name()) {
+                    case "top.m3u8" -> top;
+                    case "v.m3u8" -> "#EXTM3U\n#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n";
+                    default -> Cdn.media("video");
+                });
         return top;
     }
 }

@@ -1,6 +1,5 @@
 package hearthcast.server.control;
 
-import tools.jackson.databind.JsonNode;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -39,6 +38,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /** One control replica. It takes commands while it leads, and signs and supplies the directory while it is a member. */
 public final class ControlServer implements AutoCloseable {

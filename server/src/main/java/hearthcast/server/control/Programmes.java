@@ -1,7 +1,6 @@
 package hearthcast.server.control;
 
 import hearthcast.client.directory.CatalogPage;
-import hearthcast.client.directory.Publication;
 import hearthcast.core.catalog.Title;
 import java.util.List;
 import java.util.Map;

@@ -1,25 +1,22 @@
 package hearthcast.server.control;
 
-import hearthcast.client.admin.AdminClient;
-import java.util.Map;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.HomeDirectory;
-import hearthcast.client.directory.Publication;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.io.DurableFiles;
-import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.server.control.TestCluster.Follower;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
