@@ -66,6 +66,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A way back to the CDN](fallback.md)
 - [What a home says of a channel that it cannot see](cut-off-homes.md)
 - [Who can reach each port](listeners.md)
+- [What served only homes and servers before 0.6.0](old-homes.md)
 
 ## Publishing
 

@@ -413,7 +413,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             repeat(this::confirmShare);
         }
         if (me.role() == Role.SCHEDULER) {
-            repeat(this::tellNeed);
+            repeat(this::giveBackNeed);
         }
     }
 
@@ -518,15 +518,15 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         }
     }
 
-    private void tellNeed() throws InterruptedException {
+    /** A scheduler of 0.6.0 asked for more while older homes fetched whole pages from it, and may have been stopped meanwhile. */
+    private void giveBackNeed() throws InterruptedException {
         ready.await();
         Thread.sleep(SHARE_SETTLES);
         Listing now = listing();
         CapSplit split = now.settings().cap();
         String address = listedAs(now).orElse(me).hostAndPort();
-        long needed = supply.neededBytesPerS();
-        if (!split.need(address, needed, now.version()).equals(split)) {
-            tellControl(NEED_SHARE + "?scheduler=" + AdminClient.encode(address) + "&rate=" + needed);
+        if (!split.need(address, 0, now.version()).equals(split)) {
+            tellControl(NEED_SHARE + "?scheduler=" + AdminClient.encode(address) + "&rate=0");
         }
     }
 

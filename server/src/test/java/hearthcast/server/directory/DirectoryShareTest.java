@@ -83,52 +83,6 @@ class DirectoryShareTest {
     }
 
     @Test
-    void aNeedEndsWhenHomesStopAskingForPages() {
-        PageNeed need = new PageNeed();
-        need.onAsked(26_000, 0);
-        need.onAsked(100, 1);
-
-        assertThat(need.bytesPerS(PageNeed.LASTS.toMillis())).isEqualTo(Outlet.shareFor(26_000));
-        assertThat(need.bytesPerS(PageNeed.LASTS.toMillis() + 1)).isZero();
-    }
-
-    @Test
-    void underALowCapAWholePageComesToCrossInTheTimeThatAnOldHomeAllows(@TempDir Path folder) throws Exception {
-        try (Resources running = new Resources()) {
-            TestCluster cluster = running.add(new TestCluster(
-                    folder.resolve("cluster"),
-                    TestCluster.builder().capBytesPerS(125_000).build()));
-            for (Server witness : cluster.dir().spec().witnesses()) {
-                running.add(cluster.follow(witness));
-            }
-            for (Server origin : cluster.dir().spec().origins()) {
-                running.add(cluster.follow(origin)).sync().leaseShare(_ -> "seat");
-            }
-            Random random = new Random(1);
-            for (int title = 0; title < 250; title++) {
-                String name = new BigInteger(300, random).toString(36);
-                cluster.control().commit(TestCluster.title(cluster.control().begin(name, "", false), name));
-            }
-            URI page = cluster.dir()
-                    .join()
-                    .regions()
-                    .getFirst()
-                    .getFirst()
-                    .resolve(DirectoryOffer.PART + "?hash="
-                            + cluster.control().listing().head().pages().get(0));
-            AdminClient home = running.add(AdminClient.server(cluster.dir())).withTimeout(Duration.ofSeconds(4));
-
-            eventually("it crosses", () -> {
-                try {
-                    return home.send(page, "GET", new byte[0], 1 << 20).length > 4 * CapSplit.LEAST_OF_SCHEDULER;
-                } catch (IOException tooSlow) {
-                    return false;
-                }
-            });
-        }
-    }
-
-    @Test
     void aSchedulerThatIsRemovedWhileCutOffStillCounts() {
         ClusterSpec before = cluster(3);
         CapSplit known =

@@ -71,13 +71,10 @@ public final class SourceEnd {
         return packet.kind().isFromHolder() ? packet.open(holderKey, seen) : null;
     }
 
-    /** Takes the body of a pull. Its sender has the salt, so headers are short from now on if it reads those. */
+    /** Takes the body of a pull. Its sender has the salt, so headers are short from now on. */
     public Pull onPull(ByteBuffer body) {
-        Pull pull = Pull.read(body);
-        if (pull.readsShortHeaders()) {
-            sealer.beBrief();
-        }
-        return pull;
+        sealer.beBrief();
+        return Pull.read(body);
     }
 
     /** What the next packet adds to the data that it carries. */

@@ -110,32 +110,6 @@ class PeerPathTest {
     }
 
     @Test
-    void aHolderOfAnOlderReleaseIsSentOnlyWhatItReads() {
-        Forger old = Forger.holder(viewer.ticket(BYTES));
-        street.box.hear(new Datagram(
-                viewer.address, BOX, old.seal(PacketKind.OPEN, body -> body.put(new byte[] {0, 32}))));
-        for (int pull = 0; pull < 100; pull++) {
-            street.run(10_000);
-            long arrived = pull == 5 ? ~2L : -1L;
-            street.box.hear(new Datagram(
-                    viewer.address,
-                    BOX,
-                    old.seal(
-                            PacketKind.PULL,
-                            body -> body.putInt(tapped.size() - 1)
-                                    .putLong(arrived)
-                                    .putLong(-1)
-                                    .putLong(street.nowUs)
-                                    .putInt(0)
-                                    .putInt(BYTES))));
-        }
-
-        assertThat(bytes(tapped)).isGreaterThan(BYTES);
-        assertThat(tapped)
-                .allMatch(each -> !isWide(each) && new UnsafeBuffer(each.bytes()).getLong(0) == ~viewer.address);
-    }
-
-    @Test
     void anUploadThatIsCutOffFirstFinishesAChunkThatIsNearlyOut() {
         Street fast = new Street(20 * MBPS, 40 * MBPS);
         Host holder = fast.viewer(20_000);
