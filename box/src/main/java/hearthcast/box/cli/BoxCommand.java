@@ -1,4 +1,5 @@
 package hearthcast.box.cli;
+import hearthcast.box.gateway.RunQueue;
 
 import hearthcast.BadInput;
 import hearthcast.box.BoxProcess;
@@ -151,6 +152,7 @@ public final class BoxCommand implements Callable<Integer> {
                 hours == null ? Hours.ALWAYS : Options.parse("--hours", hours, Hours::parse),
                 monthlyGb == null ? Household.UNLIMITED : bytes("--monthly-gb", monthlyGb));
         HeapKeeper.start();
+        RunQueue.follow();
         BoxProcess box = BoxProcess.start(new BoxSettings(
                 join,
                 data,
