@@ -1,5 +1,4 @@
 package hearthcast.box.cli;
-import hearthcast.box.gateway.RunQueue;
 
 import hearthcast.BadInput;
 import hearthcast.box.BoxProcess;
@@ -8,6 +7,7 @@ import hearthcast.box.HeapKeeper;
 import hearthcast.box.Hours;
 import hearthcast.box.Household;
 import hearthcast.box.gateway.GatewaySettings;
+import hearthcast.box.gateway.RunQueue;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.cli.Signals;

@@ -1,5 +1,4 @@
 package hearthcast.box.gateway;
-import java.nio.ByteBuffer;
 
 import hearthcast.client.Fetched;
 import hearthcast.client.Fetched.From;
@@ -10,6 +9,7 @@ import hearthcast.core.gateway.Guide;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -208,7 +208,7 @@ final class FileSender {
             int most = request.player() == Player.SCRIPT || piece.length() < LEAST_TO_SPARE_FROM ? 0 : SPARE_BYTES;
             int stop = isLast ? end : Math.max(first, end - most);
             Guide guide = mayPace && isFirst ? verified.guide() : null;
- int at = isFirst || awaitPlayer() ? write(piece, content, first, stop, guide) : first;
+            int at = isFirst || awaitPlayer() ? write(piece, content, first, stop, guide) : first;
             spare = ByteBuffer.wrap(Arrays.copyOfRange(content, at, Math.min(end, at + most)));
             count(piece, spare.remaining());
             return at + spare.remaining();

@@ -1,5 +1,4 @@
 package hearthcast.box.gateway;
-import java.util.function.LongSupplier;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ final class Patience {
                 waited,
                 inAll,
                 Collections.min(List.of(LONGEST_SILENCE, Collections.max(List.of(LEAST_ROUND, inAll.minus(waited))))),
-RunQueue.ofThisProcess());
+                RunQueue.ofThisProcess());
     }
 
     Patience(long startNs, Duration waited, Duration inAll, Duration round, LongSupplier queueUs) {

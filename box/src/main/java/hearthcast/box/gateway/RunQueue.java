@@ -74,7 +74,10 @@ public final class RunQueue {
         try (DirectoryStream<Path> all = Files.newDirectoryStream(threads)) {
             for (Path thread : all) {
                 try {
-                    waits.put(thread, Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 3)[1]));
+                    waits.put(
+                            thread,
+                            Long.parseLong(Files.readString(thread.resolve("schedstat"))
+                                    .split(" ", 3)[1]));
                 } catch (IOException hasEnded) {
                     // It waits no more.
                 }

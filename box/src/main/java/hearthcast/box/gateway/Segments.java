@@ -108,7 +108,9 @@ final class Segments {
                         : Duration.ofMillis(refused.retryAfterMs());
                 Duration pause = Collections.max(List.of(LEAST_PAUSE, advised));
                 left = patience.remaining().minus(pause);
-                if (left.compareTo(LEAST_ATTEMPT) < 0 || (lacking && wasLacking) || Unavailable.of(refused).isFinal()) {
+                if (left.compareTo(LEAST_ATTEMPT) < 0
+                        || (lacking && wasLacking)
+                        || Unavailable.of(refused).isFinal()) {
                     throw Unavailable.of(refused);
                 }
                 wasLacking = lacking;

@@ -43,7 +43,10 @@ final class Unavailable extends Exception {
             default -> "";
         };
         return new Unavailable(
-                refused.reason().name() + why, refused.retryAfterMs(), !LACKS.contains(refused.reason()), FINAL.contains(refused.reason()));
+                refused.reason().name() + why,
+                refused.retryAfterMs(),
+                !LACKS.contains(refused.reason()),
+                FINAL.contains(refused.reason()));
     }
 
     boolean mayBeOverload() {

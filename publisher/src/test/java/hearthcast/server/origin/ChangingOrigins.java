@@ -6,6 +6,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
@@ -28,6 +29,10 @@ import hearthcast.transport.media.TestSegments;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -238,6 +243,16 @@ final class ChangingOrigins implements AutoCloseable {
         return admin.get(at(index, BEHIND), "/status", ServerStatus.class).problems().stream()
                 .filter(problem -> problem.startsWith("segments"))
                 .collect(Collectors.joining());
+    }
+
+    /** What its {@code /health} says, whatever the status. */
+    String health(int index) throws IOException, InterruptedException {
+        URI page = URI.create("http://"
+                + Hosts.join(at(index, BEHIND).host(), at(index, BEHIND).metricsPort()) + "/health");
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(HttpRequest.newBuilder(page).build(), BodyHandlers.ofString())
+                    .body();
+        }
     }
 
     boolean areAllHealthy() throws IOException {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recorded event outlives any one disk, if the operator waits until every origin is healthy. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "it needs a second loopback address")
@@ -150,8 +149,7 @@ class RecordingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing is left that shows that there was more", withExceptions = AssertionError.class)
-    void norIsItOnceTheOnlyCopyOfAnUnendedRestIsLost() throws Exception {
+    void anEventWhoseUnendedRestIsLostIsCalledUnfinishedUntilItEnds() throws Exception {
         try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
             origins.takeOver();
             origins.heal();
@@ -160,11 +158,12 @@ class RecordingsTest {
 
             origins.swapDisk(0);
             origins.startAll();
-            eventually(
-                    "they have compared",
-                    () -> origins.areAllHealthy() || origins.problem(1).contains("origins lack"));
+            for (int origin : origins.members) {
+                eventually("it says so", () -> origins.health(origin).contains("'tv' is unfinished"));
+            }
 
-            assertThat(origins.problem(1)).contains("origins lack");
+            origins.record(true);
+            eventually("it has ended", () -> !origins.health(1).contains("unfinished"));
         }
     }
 

@@ -1,23 +1,13 @@
 package hearthcast.server.directory;
 
-import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
-import hearthcast.client.directory.DirectoryOffer;
-import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.ClusterBuilder;
-import hearthcast.server.control.TestCluster;
-import java.io.IOException;
-import java.math.BigInteger;
-import java.net.URI;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +15,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** How the cap is split between origins and the servers that supply the directory. */
 class DirectoryShareTest {

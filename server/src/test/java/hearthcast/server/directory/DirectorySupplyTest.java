@@ -1,5 +1,4 @@
 package hearthcast.server.directory;
-import hearthcast.daemon.admin.AdminServer;
 
 import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;

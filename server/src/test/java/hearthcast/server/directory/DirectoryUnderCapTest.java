@@ -1,7 +1,4 @@
 package hearthcast.server.directory;
-import hearthcast.core.catalog.SegmentKey;
-import hearthcast.client.directory.ExcerptReply;
-import hearthcast.client.directory.ExcerptQuery;
 
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,10 +14,13 @@ import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.ExcerptQuery;
+import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.directory.Urgency;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.Listener;
@@ -187,7 +187,8 @@ class DirectoryUnderCapTest {
         supply.publish(signed(1, Set.of(), false));
 
         try (AdminClient client = AdminClient.home(cluster.trust())) {
-            assertThatThrownBy(() -> client.send(uri.resolve(DirectoryOffer.HEAD + "?after=0"), "GET", new byte[0], 1 << 20))
+            assertThatThrownBy(() ->
+                            client.send(uri.resolve(DirectoryOffer.HEAD + "?after=0"), "GET", new byte[0], 1 << 20))
                     .hasMessageContaining("before 0.6.0");
         }
     }

@@ -12,8 +12,7 @@ import java.nio.ByteBuffer;
  * @param heldUs how long ago that was
  * @param limit the source may send bytes up to this offset
  */
-public record Pull(
-        int largest, long recent, long older, long receivedUs, int heldUs, int limit) {
+public record Pull(int largest, long recent, long older, long receivedUs, int heldUs, int limit) {
     /** With the byte of flags at its end. */
     static final int LEAST_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES + 1;
 
@@ -21,13 +20,7 @@ public record Pull(
     private static final byte SHORT_HEADERS = 1;
 
     public static Pull read(ByteBuffer body) {
-        return new Pull(
-                body.getInt(),
-                body.getLong(),
-                body.getLong(),
-                body.getLong(),
-                body.getInt(),
-                body.getInt());
+        return new Pull(body.getInt(), body.getLong(), body.getLong(), body.getLong(), body.getInt(), body.getInt());
     }
 
     public boolean covers(int number) {

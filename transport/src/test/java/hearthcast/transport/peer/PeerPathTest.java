@@ -13,7 +13,6 @@ import hearthcast.protocol.transfer.Transfer.End;
 import hearthcast.transport.peer.Street.Datagram;
 import hearthcast.transport.peer.Street.Fetch;
 import hearthcast.transport.peer.Street.Host;
-import hearthcast.transport.seal.Forger;
 import hearthcast.transport.seal.Packet;
 import hearthcast.transport.seal.PacketKind;
 import java.util.ArrayList;
