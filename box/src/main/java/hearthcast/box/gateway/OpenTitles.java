@@ -169,7 +169,7 @@ final class OpenTitles {
         Target target = request.target();
         boolean isPinned = !target.programme().isEmpty() || !target.start().isEmpty();
         return isPinned && (!contents.index().hasEnded() || request.namesProgramme())
-                ? target.start()
+                ? (target.start().equals(Target.FIRST_START) ? "" : target.start())
                 : contents.start(target.path());
     }
 
