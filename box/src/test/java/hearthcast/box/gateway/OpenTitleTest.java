@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -128,6 +129,16 @@ class OpenTitleTest {
         nowNs += Duration.ofSeconds(1).toNanos();
         open.certainIndex(new Patience());
         open.requireAllNames();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 404", "true, 503"})
+    void aPlayerIsToldThatANameDoesNotExistOnlyByAHomeThatCanTell(boolean isCutOff, int status) throws Exception {
+        cluster.list(channel(1));
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.areKeepersOutOfReach = isCutOff;
+
+        assertThat(cluster.get("live/9.ts").statusCode()).isEqualTo(status);
     }
 
     @Test
