@@ -11,11 +11,14 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
@@ -144,25 +147,31 @@ class ReleaseTest {
                         .startsWith(installed.toRealPath().toString()));
     }
 
-    /** They run in the release's folder, beside its demo. The lines that start the demo and these tests are left out. */
+    /** Those that use the demo run in turn beside it. The others only compute, so each has a folder and runs meanwhile. */
     @Test
     @Order(5)
     void theManualsExamplesRun() throws Exception {
-        List<Manual.Block> examples = Manual.pages().stream()
+        Map<Boolean, List<Manual.Block>> byUseOfDemo = Manual.pages().stream()
                 .flatMap(page -> Manual.blocks(page).stream())
                 .filter(block -> block.kind().equals("sh run"))
-                .toList();
+                .collect(Collectors.partitioningBy(block -> block.text().contains("demo-data")));
 
-        assertThat(examples).isNotEmpty();
-        for (Manual.Block example : examples) {
-            String script = example.text().replaceAll("(?m)^(\\./)?hearthcast (demo|test)\\b.*", "");
-            ProcessBuilder shell =
-                    new ProcessBuilder("bash", "-euo", "pipefail", "-c", script).directory(installed.toFile());
-            shell.environment().put("PATH", installed.resolve("bin") + ":" + System.getenv("PATH"));
-            Program outcome = Program.run(shell);
-            assertThat(outcome.status())
-                    .as("%s%n%s%s", example, outcome.out(), outcome.err())
-                    .isZero();
+        assertThat(byUseOfDemo.get(true)).isNotEmpty();
+        try (ExecutorService terminals = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<?>> apart = new ArrayList<>();
+            for (Manual.Block example : byUseOfDemo.get(false)) {
+                Path folder = Files.createTempDirectory(root, "example");
+                for (String name : List.of("hearthcast", "scenarios")) {
+                    Files.createSymbolicLink(folder.resolve(name), installed.resolve(name));
+                }
+                apart.add(terminals.submit(() -> runExample(example, folder)));
+            }
+            for (Manual.Block example : byUseOfDemo.get(true)) {
+                runExample(example, installed);
+            }
+            for (Future<?> example : apart) {
+                example.get();
+            }
         }
     }
 
@@ -280,6 +289,18 @@ class ReleaseTest {
 
         assertThat(version.status()).isEqualTo(2);
         assertThat(version.err()).contains("colon", "06:00").hasLineCount(1);
+    }
+
+    /** The lines that start the demo and these tests are left out. */
+    private static Program runExample(Manual.Block example, Path folder) throws IOException, InterruptedException {
+        String script = example.text().replaceAll("(?m)^(\\./)?hearthcast (demo|test)\\b.*", "");
+        ProcessBuilder shell = new ProcessBuilder("bash", "-euo", "pipefail", "-c", script).directory(folder.toFile());
+        shell.environment().put("PATH", installed.resolve("bin") + ":" + System.getenv("PATH"));
+        Program outcome = Program.run(shell);
+        assertThat(outcome.status())
+                .as("%s%n%s%s", example, outcome.out(), outcome.err())
+                .isZero();
+        return outcome;
     }
 
     private static <T> T await(Path file, Class<T> type, Process writer, Path log) throws InterruptedException {
