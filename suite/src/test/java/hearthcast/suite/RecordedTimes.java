@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * spreads the work, so a stale row costs time and never a test.
  */
 record RecordedTimes(Map<String, Cost> rows) {
-    static final Path FILE = Path.of("suite/times.tsv");
+    private static final Path FILE = Path.of("suite/times.tsv");
 
     /** A method that takes less is not worth a JVM of its own. */
     private static final double LONG_S = 8;
@@ -49,11 +49,11 @@ record RecordedTimes(Map<String, Cost> rows) {
         return new RecordedTimes(rows);
     }
 
-    void write() throws IOException {
+    void write(Path file) throws IOException {
         StringBuilder text = new StringBuilder("test\twall_s\tcpu_s\n");
         rows.forEach((name, cost) ->
                 text.append(name).append('\t').append(cost.text()).append('\n'));
-        Files.writeString(FILE, text);
+        Files.writeString(file, text);
     }
 
     /** The row that covers {@code unit}. */

@@ -31,7 +31,6 @@ final class Suite {
     private final long beganNs = System.nanoTime();
     private final List<String> names = new ArrayList<>();
     private boolean isQuick;
-    private boolean recordsTimes;
     private int repeats = 1;
 
     private Suite(String[] args) throws IOException {
@@ -40,15 +39,11 @@ final class Suite {
             switch (arg) {
                 case "" -> {}
                 case "--quick" -> isQuick = true;
-                case "--record-times" -> recordsTimes = true;
                 case String option
                 when option.matches("--repeat=[1-9]\\d{0,3}") ->
                     repeats = Integer.parseInt(option.replace("--repeat=", ""));
                 default -> names.add(arg);
             }
-        }
-        if (recordsTimes && args.length > 1) {
-            refuse("--record-times needs one run of every test");
         }
     }
 
@@ -60,11 +55,9 @@ final class Suite {
         Files.createDirectories(Launches.LOGS);
         List<Job> jobs = jobs();
         List<Result> results = runAll(jobs);
-        if (recordsTimes) {
-            RecordedTimes.measured(
-                            jobs.stream().flatMap(job -> job.units().stream()).toList(), results)
-                    .write();
-        }
+        RecordedTimes.measured(
+                        jobs.stream().flatMap(job -> job.units().stream()).toList(), results)
+                .write(Launches.LOGS.resolve("times.tsv"));
         for (Result skip : only(Kind.SKIPPED, results)) {
             System.out.printf(
                     "SKIPPED %s: %s%n",

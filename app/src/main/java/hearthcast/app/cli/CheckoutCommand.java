@@ -26,9 +26,6 @@ abstract class CheckoutCommand implements Runnable {
         @Option(names = "--repeat", paramLabel = "N", description = "Runs each test N times, side by side.")
         int repeat = 1;
 
-        @Option(names = "--record-times", description = "Rewrites suite/times.tsv, by which the tests are spread.")
-        boolean recordTimes;
-
         @Parameters(
                 paramLabel = "NAME",
                 description = "Only these modules, classes or Class#method, with no static checks.")
