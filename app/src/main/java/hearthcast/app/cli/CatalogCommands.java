@@ -134,7 +134,9 @@ public final class CatalogCommands {
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             String name = TitleNames.among(control::knows, title);
-            long version = control.knows(name) ? control.unpublishAgain(name) : control.unpublish(name);
+            long version = control.knows(name) || control.awaitsServers()
+                    ? control.unpublishAgain(name)
+                    : control.unpublish(name);
             return spreadToPlayers(control, version, "Unpublished " + title + ".");
         }
     }
@@ -157,7 +159,8 @@ public final class CatalogCommands {
             if (control.knows(title)) {
                 update(note, INCOMPLETE); // Control may store the purge, and its answer be lost.
             }
-            long version = Files.exists(note) ? control.purgeAgain(title) : control.purge(title);
+            long version =
+                    Files.exists(note) || control.awaitsServers() ? control.purgeAgain(title) : control.purge(title);
             int status = spreadToPlayers(
                     control,
                     version,

@@ -56,15 +56,29 @@ public final class ControlCommand extends ReplicaCommand {
         @Nullable
         BigDecimal capMbps;
 
+        /**
+         * Gives origins their shares though most schedulers and ledger replicas are silent. Off, since only those may know of an
+         * origin that was added after the backup, and is still sending. It lifts a hold, and no gain was measured. See journal/restores.md.
+         */
+        @Option(
+                names = "--stopped",
+                description =
+                        "Your word that no origin runs which cluster.toml lacks. Without it, origins send nothing while most schedulers and ledger replicas are silent.")
+        boolean stopped;
+
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
-            long version = control.resume(capMbps == null ? null : Mbps.toBytesPerS(capMbps));
+            long version = control.resume(capMbps == null ? null : Mbps.toBytesPerS(capMbps), stopped);
             long cap = control.listing().settings().cap().bytesPerS();
             if (capMbps != null && cap != Mbps.toBytesPerS(capMbps)) {
                 throw new BadInput("control had resumed already, under a cap of " + Mbps.format(cap)
                         + " Mbps; change that with `set --cap-mbps`");
             }
+            if (stopped) {
+                version = control.noOtherOriginRuns();
+            }
+            control.listing().settings().leaverNotes().forEach(this::warn);
             String next = control.listing()
                             .settings()
                             .spec()

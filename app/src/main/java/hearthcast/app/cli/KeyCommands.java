@@ -2,18 +2,26 @@ package hearthcast.app.cli;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.EnrolmentToken;
 import hearthcast.client.cluster.KeyKind;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.server.control.BoxListFile;
 import hearthcast.server.control.ControlClient;
+import hearthcast.server.scheduler.ForgottenGrants;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +55,7 @@ public final class KeyCommands {
         }
 
         @Override
-        int run(ClusterDir cluster, ControlClient control) throws IOException {
+        int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             Set<Long> all = new LinkedHashSet<>(named);
             all.addAll(file == null ? List.of() : BoxListFile.read(file));
             List<Long> boxes = List.copyOf(all);
@@ -57,12 +65,44 @@ public final class KeyCommands {
             String they = boxes.size() == 1 ? "Box " + boxes.getFirst() + " is" : boxes.size() + " boxes are";
             long version = control.setRevoked(boxes, !undo);
             if (!undo) {
-                return spread(control, version, they + " revoked.");
+                if (confirm(control, version) != DONE || !outwaitForgottenGrants(cluster, control)) {
+                    return INCOMPLETE;
+                }
+                say(they + " revoked.");
+                return DONE;
             }
             String caveat = control.listing().settings().keys().masters().containsKey(0)
                     ? ""
                     : " One whose key was retired for good meanwhile says so in its log, and must delete identity.json to enrol again.";
             return spread(control, version, they + " let in again." + caveat);
+        }
+
+        /** Call once every scheduler has the revocation, and so gives no more grants that a restart could forget. */
+        private boolean outwaitForgottenGrants(ClusterDir cluster, ControlClient control)
+                throws IOException, InterruptedException {
+            List<Server> schedulers = control.listing().settings().spec().servers().stream()
+                    .filter(server -> server.role() == Role.SCHEDULER)
+                    .toList();
+            Map<Server, Duration> left = new LinkedHashMap<>();
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                ServerSurvey.of(client, schedulers, SPREAD_LIMIT)
+                        .answers()
+                        .forEach((scheduler, status) ->
+                                left.put(scheduler, ForgottenGrants.leftAt(status, Instant.now())));
+            }
+            if (left.size() < schedulers.size()) {
+                warn(
+                        "the change is stored, but a scheduler has fallen silent, and its grants may last; run this again");
+                return false;
+            }
+            left.values().removeIf(Duration::isZero);
+            if (!left.isEmpty()) {
+                Duration longest = Collections.max(left.values());
+                warn("the change is stored; waiting " + longest.toSeconds() + " s for grants to run out that "
+                        + names(List.copyOf(left.keySet())) + " may have given before a restart");
+                Thread.sleep(longest);
+            }
+            return true;
         }
     }
 

@@ -113,7 +113,7 @@ abstract class OperatorCommand implements Callable<Integer> {
         return INCOMPLETE;
     }
 
-    private int confirm(ControlClient control, long version) throws IOException {
+    final int confirm(ControlClient control, long version) throws IOException {
         Rollout rollout = control.awaitRollout(version, SPREAD_LIMIT);
         confirmedVersion = version;
         Map<Server, String> lagging = new LinkedHashMap<>(rollout.lagging());

@@ -14,19 +14,20 @@ import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.Uris;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.cli.Options;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.control.ControlClient;
+import hearthcast.server.control.DefaultFallback;
 import hearthcast.server.origin.OnlyCopies;
 import hearthcast.server.origin.OriginProcess;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -260,7 +261,7 @@ public final class SettingsCommands {
             description = "Changes the cap, uploads from boxes, a fallback or the share of homes, while running.")
     public static final class Set extends OfCap {
         private static final String OFF = "off";
-        private static final String EACH_TITLE = "{title}";
+        private static final String EACH_TITLE = DefaultFallback.EACH_TITLE;
 
         @Option(
                 names = "--cap-mbps",
@@ -288,8 +289,8 @@ public final class SettingsCommands {
         @Option(
                 names = "--title",
                 paramLabel = "NAME",
-                description =
-                        "Whose fallback. Default: every title's, with its name for " + EACH_TITLE + " in the URL.")
+                description = "Whose fallback. Default: every title's, new ones too, with its name for " + EACH_TITLE
+                        + " in the URL.")
         @Nullable
         String title;
 
@@ -344,20 +345,33 @@ public final class SettingsCommands {
             if (title == null && !url.equals(OFF) && !url.contains(EACH_TITLE)) {
                 throw new BadInput("give --title, or put " + EACH_TITLE + " in the URL to set every title's fallback");
             }
+            String template = url.equals(OFF) ? "" : url;
+            if (title == null) {
+                control.setDefaultFallback(template);
+            }
             Listing listing = control.listing();
             List<String> names = title != null
                     ? List.of(TitleNames.in(listing, title))
-                    : listing.titles().stream().map(Title::name).toList();
-            Map<String, String> urls = new HashMap<>();
-            for (String name : names) {
-                String own = url.replace(EACH_TITLE, Uris.encodePath(name));
-                urls.put(name, url.equals(OFF) ? "" : FallbackUrl.parse(own).text());
-            }
-            if (!url.equals(OFF) && !new FallbackUrl(url).namesManifest()) {
+                    : listing.titles().stream()
+                            .sorted(Comparator.comparingDouble(one -> -one.popularity()))
+                            .map(Title::name)
+                            .toList();
+            Map<String, String> urls = new LinkedHashMap<>();
+            names.forEach(name -> urls.put(name, DefaultFallback.of(template, name)));
+            boolean isFolder = !template.isEmpty() && !new FallbackUrl(url).namesManifest();
+            if (isFolder) {
                 TopManifests.complete(urls, listing, cluster);
             }
-            control.fallbacks(urls);
-            return "The fallback of %s is %s.".formatted(title != null ? title : names.size() + " titles", url);
+            if (title != null || isFolder) {
+                control.fallbacks(urls);
+            }
+            if (!template.isEmpty()) {
+                FallbackCheck.warning(
+                                urls.values().stream().map(FallbackUrl::new).toList())
+                        .ifPresent(this::warn);
+            }
+            return "The fallback of %s is %s."
+                    .formatted(title != null ? title : names.size() + " titles, and of new ones,", url);
         }
     }
 

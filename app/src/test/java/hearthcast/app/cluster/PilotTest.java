@@ -3,6 +3,7 @@ package hearthcast.app.cluster;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import hearthcast.app.cli.Main;
 import hearthcast.box.BoxProcess;
 import hearthcast.box.BoxSettings;
@@ -16,6 +17,8 @@ import hearthcast.server.scheduler.Wiring;
 import hearthcast.transport.net.Addresses;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,11 +34,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A pilot as its operator runs it, on real sockets. Nothing is fetched from the fallback. */
+/** A pilot as its operator runs it, on real sockets. Its CDN has only the top playlist of one title. */
 @Tag("real-time")
 class PilotTest {
-    private static final String CDN = "https://cdn.example/film/";
-
     private final HttpClient http = HttpClient.newHttpClient();
 
     @TempDir
@@ -43,9 +44,20 @@ class PilotTest {
 
     private Neighbourhood cluster;
     private BoxProcess box;
+    private HttpServer cdn;
+    private String cdnRoot;
+    private String atCdn;
 
     @BeforeEach
     void start() throws Exception {
+        cdn = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/film/index.m3u8", exchange -> {
+                    exchange.sendResponseHeaders(200, -1);
+                    exchange.close();
+                });
+        cdn.start();
+        cdnRoot = "http://127.0.0.1:" + cdn.getAddress().getPort() + "/";
+        atCdn = cdnRoot + "film/";
         cluster = new Neighbourhood(folder.resolve("cluster"), Wiring.DIRECT);
         publish(1);
         box = BoxProcess.start(new BoxSettings(
@@ -61,13 +73,14 @@ class PilotTest {
     @AfterEach
     void stop() {
         http.shutdownNow();
+        cdn.stop(0);
         box.close();
         cluster.close();
     }
 
     @Test
     void playersGoToTheFallbackWithoutASchedulerButNotForTheCap() throws Exception {
-        run(0, "set", "--allow-silent", "--title", "film", "--fallback", CDN);
+        run(0, "set", "--allow-silent", "--title", "film", "--fallback", atCdn);
         eventually("it plays", () -> get("0.ts").statusCode() == 200);
         eventually(
                 "the scheduler has heard of it, and so will forget it",
@@ -76,7 +89,7 @@ class PilotTest {
         cluster.stopScheduler();
         // The home's pass outlives the scheduler.
         cluster.stopOrigin();
-        assertThat(get("30.ts").headers().firstValue("Location")).hasValue(CDN + "30.ts");
+        assertThat(get("30.ts").headers().firstValue("Location")).hasValue(atCdn + "30.ts");
 
         cluster.startOrigin();
         cluster.startScheduler(Wiring.DIRECT);
@@ -98,8 +111,8 @@ class PilotTest {
 
     @Test
     void aStableShareOfHomesTakesPartAndANewEditionKeepsTheFallback() throws Exception {
-        assertThat(run(2, "set", "--fallback", CDN)).contains("give --title");
-        assertThat(run(2, "set", "--title", "other", "--fallback", CDN)).contains("no title named");
+        assertThat(run(2, "set", "--fallback", atCdn)).contains("give --title");
+        assertThat(run(2, "set", "--title", "other", "--fallback", atCdn)).contains("no title named");
         run(2, "set", "--share-percent", "101");
         assertThat(run(0, "set", "--allow-silent", "--share-percent", "1")).contains("1% of homes", "0 of 1 titles");
         List<Long> few = homesTakingPart();
@@ -107,17 +120,51 @@ class PilotTest {
         assertThat(few.size()).isBetween(70, 130);
         assertThat(homesTakingPart()).hasSizeBetween(900, 1_100).containsAll(few);
 
-        run(0, "set", "--allow-silent", "--share-percent", "0", "--fallback", "https://cdn.example/{title}/");
+        run(0, "set", "--allow-silent", "--share-percent", "0", "--fallback", cdnRoot + "{title}/");
         publish(2);
-        assertThat(run(0, "titles")).contains(CDN);
+        assertThat(run(0, "titles")).contains(atCdn);
         eventually("it is left out", () -> get("index.m3u8").statusCode() == 302);
 
-        assertThat(get("").headers().firstValue("Location")).hasValue(CDN + "index.m3u8");
+        assertThat(get("").headers().firstValue("Location")).hasValue(atCdn + "index.m3u8");
 
         run(0, "set", "--allow-silent", "--fallback", "off");
         eventually("it plays", () -> get("index.m3u8").statusCode() == 200);
         assertThat(cluster.cluster().control().listing().pages())
                 .allMatch(page -> page.fallbacks().isEmpty());
+    }
+
+    @Test
+    void aNewTitleHasTheFallbackOfEveryTitleUntilThatIsTakenAway() throws Exception {
+        String playlist = folder.resolve("index.m3u8").toString();
+        run(0, "set", "--allow-silent", "--fallback", cdnRoot + "{title}/");
+        run(0, "publish", playlist, "--title", "new one");
+        assertThat(run(0, "set", "--allow-silent", "--share-percent", "0")).contains("2 of 2 titles");
+
+        HttpRequest top = HttpRequest.newBuilder(URI.create(box.info().gateway() + "/new%20one/index.m3u8"))
+                .build();
+        eventually(
+                "it is left out",
+                () -> http.send(top, HttpResponse.BodyHandlers.discarding())
+                        .headers()
+                        .allValues("Location")
+                        .contains(cdnRoot + "new%20one/index.m3u8"));
+
+        run(0, "set", "--allow-silent", "--fallback", "off");
+        run(0, "publish", playlist, "--title", "third");
+        assertThat(run(0, "titles")).doesNotContain("fallback");
+    }
+
+    @Test
+    void aFallbackThatDoesNotAnswerIsSetWithAWarning() {
+        assertThat(run(0, "set", "--allow-silent", "--title", "film", "--fallback", atCdn))
+                .doesNotContain("may not be able");
+        assertThat(run(0, "set", "--allow-silent", "--fallback", cdnRoot + "typo/{title}/"))
+                .contains(cdnRoot + "typo/film/index.m3u8 answers 404");
+
+        cdn.stop(0);
+        assertThat(run(0, "set", "--allow-silent", "--title", "film", "--fallback", atCdn))
+                .contains("cannot be reached");
+        assertThat(run(0, "titles")).contains(atCdn);
     }
 
     @Test

@@ -135,6 +135,32 @@ class RestoreCommandsTest extends RestoreFixture {
         assertThat(back.listing().settings().drained()).isEmpty();
     }
 
+    @Test
+    void aTitleThatOnlyALateServerKnowsCanBePurgedBeforeItReturns() throws Exception {
+        Server origin = cluster.dir().spec().origins().getFirst();
+        ControlBackup.save(control, backup);
+        try (TestCluster.Follower only = cluster.follow(origin)) {
+            long version = control.load(List.of(TestCluster.title(0, "illegal"), TestCluster.title(1, "kept")));
+            eventually("it has all", () -> only.sync().settledVersion() >= version);
+        }
+        cluster.restoreControl(backup);
+        control.resume(STATED_CAP);
+
+        assertThat(new CommandLine(new CatalogCommands.Purge())
+                        .execute(
+                                "--title",
+                                "illegal",
+                                "--cluster",
+                                cluster.dir().path().toString()))
+                .as("it is stored, and servers are silent")
+                .isOne();
+
+        DirectorySync back = running.add(cluster.follow(origin)).sync();
+        eventually("it follows control", () -> !back.listing().settings().gaps().isEmpty());
+        assertThat(back.listing().titles()).extracting(Title::name).containsExactly("kept");
+        assertThat(back.isPurged(0)).isTrue();
+    }
+
     private String status() {
         StringWriter out = new StringWriter();
         new CommandLine(new StatusCommand())

@@ -250,6 +250,15 @@ public record CapSplit(
                         .raised();
     }
 
+    /** Holds all of the origins' part for a sender that is not listed, until it {@link #hasLeft}. */
+    public CapSplit heldForLeaver(String sender, long version) {
+        Map<String, Share> left = new HashMap<>(leavers);
+        left.put(sender, new Share(0, ofOrigins() + left.getOrDefault(sender, Share.none(0)).held, version));
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, surpluses, left, termsVersion)
+                .onNewTerms(version)
+                .lowered(version);
+    }
+
     /** The operator's word that no retired origin runs. */
     public CapSplit withRetiredStopped() {
         return withEach(tenure -> tenure.retired() ? tenure.with(Presence.STOPPED) : tenure);

@@ -223,6 +223,11 @@ public final class ControlClient implements AutoCloseable {
         return inBatches(urls, Command.SetFallbacks::new);
     }
 
+    /** Gives every title its {@link DefaultFallback}, and new titles too, or takes them all away if the template is empty. */
+    public long setDefaultFallback(String template) throws IOException {
+        return change(new Command.SetDefaultFallback(template));
+    }
+
     public long leaveOut(int homesPpm) throws IOException {
         return change(new Command.LeaveOut(homesPpm));
     }
@@ -326,8 +331,27 @@ public final class ControlClient implements AutoCloseable {
      * unless all have answered. Returns the version in force.
      */
     public long resume(@Nullable Long capBytesPerS) throws IOException {
-        String path = ControlServer.RESUME + (capBytesPerS == null ? "" : "?" + ControlServer.CAP + "=" + capBytesPerS);
+        return resume(capBytesPerS, false);
+    }
+
+    /** The same, perhaps on the operator's word that no origin runs which control does not know of. */
+    public long resume(@Nullable Long capBytesPerS, boolean othersAreStopped) throws IOException {
+        String path = ControlServer.RESUME
+                + (capBytesPerS == null
+                        ? ""
+                        : "?" + ControlServer.CAP + "=" + capBytesPerS
+                                + (othersAreStopped ? "&" + ControlServer.STOPPED : ""));
         return atLeader(control -> Json.MAPPER.readValue(client.send(control, "POST", path, new byte[0]), Long.class));
+    }
+
+    /** Gives that word to a control that has resumed without it. */
+    public long noOtherOriginRuns() throws IOException {
+        return change(SettingsRules.NO_UNKNOWN_ORIGIN);
+    }
+
+    /** Whether control has lost changes, and a server that it has yet to hear may know of them. */
+    public boolean awaitsServers() throws IOException {
+        return atLeader(control -> client.get(control, ControlServer.ALL_HEARD, Long.class)) == 0;
     }
 
     /** Whether control has lost changes, and a server that it has yet to hear may know that this edition was purged. */

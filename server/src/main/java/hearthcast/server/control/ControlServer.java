@@ -9,7 +9,7 @@ import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
@@ -48,7 +48,7 @@ public final class ControlServer implements AutoCloseable {
     static final String DOUBTED = "/control/doubted";
     static final String BACKUP = "/control/backup";
 
-    /** A parameter of a command: the operator's word that the origins which it moves have stopped. */
+    /** A parameter of a command: the operator's word that the origins which it moves, or does not know of, have stopped. */
     static final String STOPPED = "stopped";
 
     /** Another: that it signs every title again as it retires a key. Up to 0.5.0 commands missed some, and did not say this. */
@@ -86,7 +86,7 @@ public final class ControlServer implements AutoCloseable {
     private final Replica replica;
     private final ControlLog log;
     private final DirectorySupply supply;
-    private final Recall recall;
+    private final RestoreMerge restores;
     private final Lookups lookups;
     private final IdQueue ids;
     private final Thread signer =
@@ -127,7 +127,7 @@ public final class ControlServer implements AutoCloseable {
                 ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
-        recall = resources.add(new Recall(cluster, log));
+        restores = resources.add(new RestoreMerge(cluster, log));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
@@ -184,6 +184,8 @@ public final class ControlServer implements AutoCloseable {
             return now == null ? 0 : (double) now.version();
         });
         Restarts.reportTo(admin.metrics(), me, cluster.spec(), () -> listing);
+        admin.metrics()
+                .gauge(Upgrade.FORMAT, "The newest format of the log that it can apply.", () -> ControlEntry.FORMAT);
         admin.metrics().gauge("control_titles", "Titles published.", () -> {
             Listing now = listing;
             return now == null ? 0 : now.titles().size();
@@ -252,8 +254,11 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             lookups.prepare(view.settings(), spec);
         }
+        if (command instanceof Command.SetDefaultFallback) {
+            var _ = restores.beginStamps(view);
+        }
         if (command instanceof Command.PrepareEpoch) {
-            var _ = recall.stillUnheard(view);
+            var _ = restores.stillUnheard(view);
         }
     }
 
@@ -275,8 +280,8 @@ public final class ControlServer implements AutoCloseable {
             if (request.optional(CAP) != null) {
                 // A cap that the rules refuse would otherwise fail unheard.
                 var _ = SettingsRules.apply(restored.view().settings(), new Command.SetCap(request.number(CAP)), 0);
-                recall.waive(request.number(CAP));
-            } else if (recall.silence() != null) {
+                restores.waive(new RestoreMerge.Word(request.number(CAP), request.optional(STOPPED) != null));
+            } else if (restores.silence() != null) {
                 throw new BadInput("control is " + awaited());
             }
         }
@@ -285,20 +290,22 @@ public final class ControlServer implements AutoCloseable {
 
     /** Only the leader asks the servers. */
     private String awaited() {
-        String silence = replica.isLeader() ? recall.silence() : null;
+        String silence = replica.isLeader() ? restores.silence() : null;
         return AWAITS_SERVERS
                 + (silence != null
                         ? ": " + silence
                         : "; start them all, or run `hearthcast control resume --cap-mbps MBPS`");
     }
 
+    /** Whether a server that is yet to be heard may know of a purge that covers this edition. */
     private AdminReply doubted(AdminRequest request) throws IOException, InterruptedException {
         int title = Math.clamp(request.number("title"), -1, Integer.MAX_VALUE);
-        long since = view().settings().gaps().stream()
-                .mapToLong(Gap::resumedIn)
-                .max()
-                .orElse(0);
-        return AdminReply.json(log.read(() -> state.losses().mayHavePurged(title, since)));
+        ControlState.View view = view();
+        StampedEdition edition =
+                StampedEdition.at(title, view.pages().getOrDefault(title / CatalogPage.IDS, CatalogPage.EMPTY));
+        boolean isNew = edition != null && edition.stamps().begun() > Math.max(0, Eras.of(view.settings()));
+        return AdminReply.json(
+                !isNew && log.read(() -> !state.losses().unheard().isEmpty()));
     }
 
     /** The directory's version if it has all that any server knew, or 0 while one has not been heard since a loss. */
@@ -378,7 +385,7 @@ public final class ControlServer implements AutoCloseable {
         ControlState.View view = state.view();
         ControlState.Image restored = state.restored();
         if (restored == null) {
-            recall.waive(null);
+            restores.waive(null);
         }
         if (!replica.isLeader()) {
             return;
@@ -390,18 +397,19 @@ public final class ControlServer implements AutoCloseable {
                     ControlEntry.REPEATABLE,
                     new Command.SetBack(replica.health().recoveries()));
         } else if (restored != null) {
-            recall.afterLoss(restored);
+            restores.afterLoss(restored);
         } else if (view == null) {
-            log.commit(ControlEntry.REPEATABLE, founding);
+            restores.found(founding);
         } else if (newestAtServers > view.version()) {
-            recall.afterSetback(view);
+            restores.afterSetback(view);
         } else if (rotations.size() > view.settings().rotations().size()) {
             log.commit(ControlEntry.REPEATABLE, new Command.Rotate(rotations));
         } else if (view.settings().cap().directory().isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.ShareCapWithDirectory());
         } else {
+            restores.awaitUpgrade(view);
             lookups.refresh(view.settings());
-            recall.awaitUnheard(view);
+            restores.awaitUnheard(view);
         }
     }
 }

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A newer backup is restored after an older one. */
 class NewerBackupTest extends RestoreFixture {
@@ -36,7 +35,6 @@ class NewerBackupTest extends RestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the revocations of both sides are kept", withExceptions = AssertionError.class)
     void norARevocationThatWasUndoneMeanwhile() throws Exception {
         long home = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("home"))
                 .id();

@@ -11,6 +11,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.server.directory.DirectorySync;
 import java.nio.file.Files;
@@ -61,10 +62,11 @@ class RestoreAddedServersTest extends RestoreFixture {
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
         cluster.followAll(running);
-        eventually(
-                "the others confirm",
-                () -> List.of("the retired origin-1")
-                        .containsAll(control.listing().settings().unconfirmed()));
+        eventually("the others confirm", () -> {
+            ServerSettings now = control.listing().settings();
+            return now.cap().leavers().isEmpty()
+                    && List.of("the retired origin-1").containsAll(now.unconfirmed());
+        });
 
         CapSplit cap = control.listing().settings().cap();
         assertThat(cap.shares().getFirst().granted()).isCloseTo(cap.ofOrigins() / 2, within(1L));

@@ -39,7 +39,8 @@ class RestoreIdsTest extends RestoreFixture {
                 image.enrolled(),
                 image.outcomes(),
                 image.backedUpMs() - Duration.ofDays(30).toMillis(),
-                image.losses());
+                image.losses(),
+                image.lastStamp());
         cluster.restoreControl(Files.write(
                 temp.resolve("older"), ControlBackup.encode(cluster.dir().clusterId(), older)));
         long first = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("first"))

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One restore after another. */
 class SecondRestoreTest extends RestoreFixture {
@@ -44,9 +43,6 @@ class SecondRestoreTest extends RestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "that backup does not tell later commands from what the servers knew before",
-            withExceptions = AssertionError.class)
     void norIfTheFirstBackupIsRestoredAgain() throws Exception {
         assertLateServerUndoesNothingAfterRestoring(backup);
     }

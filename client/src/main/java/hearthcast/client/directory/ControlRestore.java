@@ -14,13 +14,13 @@ import java.util.TreeSet;
  *
  * @param resumedIn the first version after it, which also names it
  * @param heard the newest version from before it that control has taken in
- * @param changed the settings that have been changed since, which no server from before overrules
+ * @param changed the settings that 0.6.0 or earlier has changed since, which have no {@link DirectoryStamps}
  * @param firstTitle where titles' ids went on, or 0 if that was not recorded
  * @param firstSerial the same for homes
  * @param blind whether too few servers had kept a directory to tell which titles' ids were taken
  * @param lowestCap if the operator stated a cap to resume, and has set none since: the lowest of that and those of late servers
  */
-public record Gap(
+public record ControlRestore(
         long resumedIn,
         long heard,
         Set<String> changed,
@@ -30,15 +30,15 @@ public record Gap(
 
         @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Optional<Long> lowestCap) {
-    public Gap {
+    public ControlRestore {
         changed = Collections.unmodifiableSet(new TreeSet<>(changed));
     }
 
-    public Gap with(long newestHeard, Set<String> allChanged) {
-        return new Gap(resumedIn, newestHeard, allChanged, firstTitle, firstSerial, blind, lowestCap);
+    public ControlRestore with(long newestHeard, Set<String> allChanged) {
+        return new ControlRestore(resumedIn, newestHeard, allChanged, firstTitle, firstSerial, blind, lowestCap);
     }
 
-    public Gap withLowestCap(Optional<Long> bytesPerS) {
-        return new Gap(resumedIn, heard, changed, firstTitle, firstSerial, blind, bytesPerS);
+    public ControlRestore withLowestCap(Optional<Long> bytesPerS) {
+        return new ControlRestore(resumedIn, heard, changed, firstTitle, firstSerial, blind, bytesPerS);
     }
 }
