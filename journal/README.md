@@ -105,6 +105,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [How boxes hear of a revocation](revocation.md)
 - [Commands that are in force, and a restore that does not go back on them](in-force.md)
 - [What the dashboard can know, and how the demo runs its storms](screens.md)
+- [Health is what homes see](what-homes-see.md)
 
 ## The ledger and replication
 

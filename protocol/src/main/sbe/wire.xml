@@ -164,9 +164,12 @@
       <field name="stripe" id="11" type="int32"/>
       <field name="root" id="12" type="uint8" description="1 for a root, 254 if no origin answers it, or 253 if they do so too slowly. Any other relay gives its level plus one, or 0 before 0.5.0."/>
     </group>
-    <group name="sent" id="30" description="What it has uploaded since its last beat, by the ISP tags of its grants. Left out if empty, and before 0.7.0.">
+    <group name="sent" id="30" description="What it has uploaded since its last beat, by the ISP tags of its grants. Left out before 0.7.0.">
       <field name="tag" id="31" type="uint8"/>
       <field name="bytes" id="32" type="uint32"/>
+    </group>
+    <group name="words" id="50" description="Which servers serve it, and which fail it. Left out before 0.7.0.">
+      <field name="word" id="51" type="int64"/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="44" description="The shard's view of a term.">

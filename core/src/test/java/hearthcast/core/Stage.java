@@ -109,6 +109,10 @@ final class Stage implements Directory {
     final ScriptedTransport transport = new ScriptedTransport(this);
     final Routers routers = new Routers();
     Predicate<Datagram> lost = _ -> false;
+
+    /** What every home says of servers. */
+    List<Long> words = List.of();
+
     long revoked = -1;
 
     /** Those of the shards. */
@@ -481,6 +485,11 @@ final class Stage implements Directory {
         Watcher(long id, Env env) {
             this.id = id;
             this.env = env;
+        }
+
+        @Override
+        public List<Long> words() {
+            return words;
         }
 
         @Override

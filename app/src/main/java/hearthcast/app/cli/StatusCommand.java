@@ -17,6 +17,7 @@ import hearthcast.common.io.Mbps;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.FleetHealth;
 import hearthcast.server.control.Rollout;
+import hearthcast.server.health.Failing;
 import hearthcast.server.origin.StalledChannels;
 import hearthcast.server.origin.StalledChannels.Frozen;
 import java.io.IOException;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "status",
         description =
-                "Summarises a cluster. Exits with 1 unless every server is healthy and has control's directory, boxes carry what viewers ask for, and no live title is frozen.")
+                "Summarises a cluster. Exits with 1 unless every server is healthy, has control's directory and serves homes, viewers are not being refused, boxes carry what they ask for, and no live title is frozen.")
 public final class StatusCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -85,13 +86,20 @@ public final class StatusCommand extends OperatorCommand {
         boolean well = true;
         for (RegionSpec region : spec.regions()) {
             FleetHealth fleet = FleetHealth.of(region, survey);
-            List<String> lines = Stream.concat(fleet.problem().stream(), fleet.summary().stream())
+            List<String> problems = Stream.concat(
+                            Failing.among(survey.answers().values()).stream()
+                                    .filter(finding -> finding.isOfViewers()
+                                            && finding.name().equals(region.name()))
+                                    .map(finding -> finding.detail() + "."),
+                            fleet.problem().stream())
                     .toList();
+            List<String> lines =
+                    Stream.concat(problems.stream(), fleet.summary().stream()).toList();
             if (!lines.isEmpty()) {
-                say("\nRegion " + region.name() + (fleet.problem().isEmpty() ? ":" : " needs attention:"));
+                say("\nRegion " + region.name() + (problems.isEmpty() ? ":" : " needs attention:"));
                 lines.forEach(line -> say("  " + line));
             }
-            well &= fleet.problem().isEmpty();
+            well &= problems.isEmpty();
         }
         return well;
     }
@@ -135,13 +143,19 @@ public final class StatusCommand extends OperatorCommand {
         String row = "%-" + widest(spec, Server::name) + "s  %-" + widest(spec, Server::hostAndPort) + "s  %-9s  %s";
         say(row.formatted("SERVER", "ADDRESS", "STATE", "DETAIL"));
         int unwell = 0;
+        List<Failing> findings = Failing.among(survey.answers().values());
         for (Server server : spec.servers()) {
             ServerStatus status = survey.answers().get(server);
+            List<String> failures = Failing.of(server, findings);
             String state;
             String detail;
             if (status == null) {
                 state = "down";
                 detail = String.valueOf(survey.failures().get(server));
+            } else if (!failures.isEmpty()) {
+                state = "failing";
+                detail = Stream.concat(failures.stream(), status.problems().stream())
+                        .collect(Collectors.joining("; "));
             } else if (!status.problems().isEmpty()) {
                 state = "unhealthy";
                 detail = String.join("; ", status.problems());
@@ -152,7 +166,7 @@ public final class StatusCommand extends OperatorCommand {
                 state = drained.contains(server.name()) ? "drained" : "ok";
                 detail = detail(server, status);
             }
-            unwell += status == null || !status.problems().isEmpty() || lagging.containsKey(server) ? 1 : 0;
+            unwell += state.equals("ok") || state.equals("drained") ? 0 : 1;
             say(row.formatted(server.name(), server.hostAndPort(), state, detail)
                     .stripTrailing());
         }

@@ -194,3 +194,19 @@ tests:
         eval_time: 19m
         exp_samples:
           - {labels: '{alertname="HearthcastSampledViewersRefused"}', value: 1}
+
+  - name: what control believes of homes' word pages with the server or region and the cause
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_homes_failed_share{instance="control-0"}', values: 0x20}
+      - {series: 'hearthcast_homes_failed_share{instance="control-0", failing="origin-1", cause="held_back", port="tcp/7210"}', values: _x10 1x10}
+      - {series: 'hearthcast_homes_failed_share{instance="control-0", failing="shore", cause="cap_full"}', values: _x10 0.5x10}
+    promql_expr_test:
+      - expr: count(ALERTS)
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, failing, cause) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="HearthcastServerFailsHomes", failing="origin-1", cause="held_back"}', value: 1}
+          - {labels: '{alertname="HearthcastHomesRefused", failing="shore", cause="cap_full"}', value: 1}

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.protocol.Address;
 import hearthcast.transport.net.Addresses;
-import hearthcast.transport.net.DatagramSocket;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -112,16 +111,6 @@ public record Server(
                 .distinct()
                 .count();
         return families > 1 ? Hosts.resolve("::", onPort) : listenPrivatelyAt(onPort);
-    }
-
-    /** Makes a socket answer from the addresses that homes were given. May block. */
-    public DatagramSocket answering(DatagramSocket socket) {
-        hosts().stream()
-                .flatMap(each -> Hosts.lookUp(each).stream())
-                .toList()
-                .reversed()
-                .forEach(socket::sendFrom);
-        return socket;
     }
 
     /** The first IPv4 and the first IPv6 address among its hosts, given the addresses of those that are names. */

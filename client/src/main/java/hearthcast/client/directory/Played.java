@@ -7,10 +7,12 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
+import hearthcast.client.health.Experience;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
@@ -80,6 +82,7 @@ public final class Played {
      * @param editions replaced ones that were played from the home's own cache
      * @param unconfirmed what was in earlier reports that had no answer, and may have been counted
      * @param isDoubted whether this is a repeat of one that other reports give as unconfirmed
+     * @param words the home's {@link Experience}, but for a repeat
      */
     public record Report(
             long home,
@@ -93,7 +96,10 @@ public final class Played {
             List<Tally> tallies,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Count, Long> unconfirmed,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) Boolean isDoubted) {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Boolean isDoubted,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
+            List<Long> words) {}
 
     /** All that one start of a scheduler had been told when it answered a report, sealed under the epoch's master key. */
     public record Tally(String scheduler, double startedS, Map<Count, Long> counts, int epoch, long seal) {
@@ -108,6 +114,7 @@ public final class Played {
         }
     }
 
+    private final Experience experience = new Experience(Loop::nowUs);
     private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
     private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
@@ -144,6 +151,10 @@ public final class Played {
 
     public void raiseTo(Map<Count, Long> counts) {
         counts.forEach((count, amount) -> totals.accumulateAndGet(count.ordinal(), amount, Math::max));
+    }
+
+    public Experience experience() {
+        return experience;
     }
 
     void addEdition(int title) {
@@ -200,15 +211,18 @@ public final class Played {
         if (inUse.isEmpty()
                 && doubts.isEmpty()
                 && news.values().stream().noneMatch(amount -> amount > 0)
-                && !hasMovedTo(scheduler)) {
+                && !hasMovedTo(scheduler)
+                && !experience.hasNews()) {
             return true;
         }
-        Report report = new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false);
+        Report report =
+                new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false, experience.tell());
         long sentNs = System.nanoTime();
         try {
             byte[] tally = send(client, scheduler, me, report);
             tallies = tally.length == 0 || !hasNews() ? List.of() : List.of(Json.MAPPER.readValue(tally, Tally.class));
             toldLast = scheduler;
+            experience.onHeard();
             inUse.forEach(editions::remove);
             addReported(report);
             return true;
@@ -256,7 +270,8 @@ public final class Played {
                                 List.of(),
                                 List.of(),
                                 old.report.unconfirmed,
-                                old.isDoubted.get()));
+                                old.isDoubted.get(),
+                                List.of()));
             } else {
                 doubt(old);
             }

@@ -125,7 +125,7 @@ class PlayedTest {
         Played counted = new Played();
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 7L);
         var repeat = new Played.Report(
-                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere);
+                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere, List.of());
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);

@@ -24,6 +24,7 @@ import hearthcast.protocol.message.WithdrawDecoder;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a box, and hands each message to the part that it is for. */
@@ -301,6 +302,9 @@ public final class BoxAgent implements Source {
             stock.copies.write(beat.loadPercent((short) (100 * slots.load(link.nowUs())))
                     .grants(guests.all().size()));
             uploads.sent.write(beat, membership.term());
+            List<Long> words = link.witness().words();
+            BeatEncoder.WordsEncoder said = beat.wordsCount(words.size());
+            words.forEach(word -> said.next().word(word));
         }
     }
 }

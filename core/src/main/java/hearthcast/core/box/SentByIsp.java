@@ -20,13 +20,14 @@ final class SentByIsp {
         byTag.merge(grant.ispTag(), bytes, Long::sum);
     }
 
-    /** Ends a beat of this term. */
+    /** Into a beat of this term. */
     void write(BeatEncoder beat, long beatsTerm) {
-        if (!byTag.isEmpty() && term == beatsTerm) {
-            BeatEncoder.SentEncoder sent = beat.sentCount(byTag.size());
-            byTag.forEach((tag, bytes) ->
-                    sent.next().tag(tag.shortValue()).bytes(Math.min(bytes, BeatEncoder.SentEncoder.bytesMaxValue())));
+        if (term != beatsTerm) {
+            byTag.clear();
         }
+        BeatEncoder.SentEncoder sent = beat.sentCount(byTag.size());
+        byTag.forEach((tag, bytes) ->
+                sent.next().tag(tag.shortValue()).bytes(Math.min(bytes, BeatEncoder.SentEncoder.bytesMaxValue())));
         byTag.clear();
     }
 }

@@ -108,6 +108,7 @@ public final class Shard implements Node {
     private final long startedUs;
     private BitSet playedTitles = new BitSet();
     private ShelfPlan.@Nullable Draft draft;
+    private Hearing hearing = Hearing.NONE;
     private int place;
     private long nowUs;
     private long tickedUs;
@@ -180,6 +181,10 @@ public final class Shard implements Node {
         answers = new Answers(link, roster, counters, salt, () -> central.down() | drained.toPassOver(nowUs));
         placer = new Placer(
                 roster, new Shortlist(roster, keys, random), runs, channels, edges, central, answers, counters);
+    }
+
+    public void passWordsTo(Hearing listener) {
+        hearing = listener;
     }
 
     public Counters<ShardCounter> counters() {
@@ -340,6 +345,9 @@ public final class Shard implements Node {
                     crowds.onBeat(box, beat, nowUs);
                     channels.onBeat(box, nowUs);
                     traffic.onBeat(box, beat);
+                    if (hearing.wants(box.candidates.address)) {
+                        hearing.hear(box.id, box.candidates.address, Hearing.wordsOf(beat));
+                    }
                     tellRegion(box.id, box.candidates.locality);
                 }
             }

@@ -24,6 +24,7 @@ import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
 import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.server.directory.Restarts;
+import hearthcast.server.health.HomeWatch;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -191,8 +192,10 @@ public final class ControlServer implements AutoCloseable {
             return now == null ? 0 : now.titles().size();
         });
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
+        HomeWatch watch = resources.add(
+                new HomeWatch(AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
         resources
-                .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null))
+                .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null, watch::heldBack))
                 .serve(admin);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
         admin.route("GET", ALL_HEARD, Access.SERVER, 0, _ -> allHeard());

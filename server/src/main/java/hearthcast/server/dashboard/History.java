@@ -7,6 +7,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Played.Tally;
 import hearthcast.protocol.Times;
+import hearthcast.server.health.Failing;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,11 +39,19 @@ final class History {
     /** The figures of one round. One that no process reported is absent, not zero. */
     record Frame(long atMs, Map<String, Double> all, Map<String, Map<String, Double>> regions) {}
 
-    /** The state is {@code ok}, {@code leader}, {@code drained}, {@code unhealthy} or {@code down}. */
+    /** The state is {@code ok}, {@code leader}, {@code drained}, {@code failing}, {@code unhealthy} or {@code down}. */
     record ServerRow(String name, String role, String address, String state, String detail) {}
 
-    /** {@code borrowers} are the regions whose viewers may use other regions' boxes. */
-    record View(List<String> regions, List<String> borrowers, List<ServerRow> servers, int homes, List<Frame> frames) {}
+    /** {@code borrowers} are the regions whose viewers may use other regions' boxes, and {@code complaints} what control believes of homes' word. */
+    record View(
+            List<String> regions,
+            List<String> borrowers,
+            List<ServerRow> servers,
+            List<Complaint> complaints,
+            int homes,
+            List<Frame> frames) {}
+
+    record Complaint(String sentence, boolean isOfViewers) {}
 
     private final ClusterSpec spec;
     private final List<String> regions;
@@ -53,6 +62,7 @@ final class History {
     private List<ServerRow> servers = List.of();
     private double cap;
     private long loweredNs = Times.LONG_AGO;
+    private List<Failing> findings = List.of();
 
     /** Processes are named by their metrics URLs. */
     History(ClusterSpec spec, List<URI> homes) {
@@ -66,6 +76,7 @@ final class History {
         List<ServerRow> rows = new ArrayList<>();
         shareWordOfSchedulers(answers);
         long cappedForNs = followCap(atNs, answers, frame);
+        findings = Failing.among(statuses(spec.controls(), answers).toList());
         boolean hasControl = canCommit(spec.controls(), answers);
         for (Server server : spec.servers()) {
             ServerStatus status = answers.get(server.metricsUri());
@@ -76,11 +87,14 @@ final class History {
                         "down",
                         "does not answer at " + server.metricsUri().getAuthority()));
             } else {
-                List<String> problems = new ArrayList<>(status.problems());
+                List<String> failures = Failing.of(server, findings);
+                List<String> problems = new ArrayList<>(failures);
+                problems.addAll(status.problems());
                 if (hasControl && status.sum("directory_unchecked_seconds") > CUT_OFF_AFTER_S) {
                     problems.add("it has not heard control lately, and may be cut off");
                 }
-                rows.add(row(server, problems.isEmpty() ? state(status) : "unhealthy", String.join("; ", problems)));
+                String unwell = failures.isEmpty() ? "unhealthy" : "failing";
+                rows.add(row(server, problems.isEmpty() ? state(status) : unwell, String.join("; ", problems)));
                 own.add(atNs, cappedForNs, status, totals(frame, server.region()));
             }
             if (own.hasTotals()) {
@@ -110,6 +124,9 @@ final class History {
                         .map(RegionSpec::name)
                         .toList(),
                 servers,
+                findings.stream()
+                        .map(one -> new Complaint(one.sentence(), one.isOfViewers()))
+                        .toList(),
                 homes.size(),
                 frames.stream().filter(frame -> !isKnown || frame.atMs > atMs).toList());
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -62,6 +63,7 @@ public final class DirectorySupply {
     private volatile @Nullable Listing stock;
     private final PollSchedule schedule = new PollSchedule();
     private final Watchers watchers = new Watchers(DirectorySupply::nowMs);
+    private volatile Consumer<AdminRequest> pollListener = _ -> {};
     private boolean servesHomes;
     private volatile @Nullable ExcerptSource excerpts;
 
@@ -170,6 +172,11 @@ public final class DirectorySupply {
                 request -> outlet.pace(Lane.POLL_AGAIN, () -> isRevoked(request)));
     }
 
+    /** The one listener is shown each home's poll. */
+    void onPoll(Consumer<AdminRequest> listener) {
+        pollListener = listener;
+    }
+
     /** What only a scheduler does for homes. */
     void serveWatchers(Listener listener, BooleanSupplier hearsAll, Metrics metrics) {
         listener.route("GET", ExcerptReply.WATCH, Access.ANYONE, 0, request -> {
@@ -201,6 +208,7 @@ public final class DirectorySupply {
 
     /** A home that is refused keeps no place among the polls to come, since it goes by its own back-off. */
     private AdminReply excerpt(AdminRequest request) {
+        pollListener.accept(request);
         String asked = request.optional(ExcerptQuery.PARAMETER);
         ExcerptQuery query = asked == null ? ExcerptQuery.NOTHING : ExcerptQuery.parse(asked);
         boolean followsUp = request.optional(ExcerptReply.FOLLOWS_UP) != null;

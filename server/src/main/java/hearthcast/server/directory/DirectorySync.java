@@ -9,6 +9,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Played;
@@ -16,6 +17,7 @@ import hearthcast.client.directory.ServerDirectory;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.cap.CapTable;
 import hearthcast.core.cap.ShareLease;
+import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
@@ -24,10 +26,13 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.health.Voices;
+import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -113,6 +118,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private volatile @Nullable OriginShare leased;
 
     private final DirectorySupply supply;
+    private final Voices voices = new Voices(new SecureRandom().nextLong(), () -> Loop.nowUs() / 1_000);
     private final BusyTitles playedFromCaches = new BusyTitles();
     private final @Nullable Listener homes;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
@@ -253,7 +259,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             return null;
         }
         if (listedAs(now).filter(now.settings().originsWithoutShare()::contains).isPresent()) {
-            return "it has no share of the cap until " + now.settings().shareAwaits();
+            return "it has no share of the cap until "
+                    + (hearsControl() && now.settings().cap().tenure(me.index()).presence() == Tenure.Presence.ABSENT
+                            ? "control finds that it serves homes again"
+                            : now.settings().shareAwaits());
         }
         return share != null && granted(now) > 0
                 ? "it has no lease on its share of the cap until it reaches control, half of the origins, or most schedulers and ledger replicas"
@@ -263,6 +272,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** The replaced editions that homes have lately played from their own caches, and so asked no shard for. */
     public List<Integer> playedFromCaches() {
         return playedFromCaches.recent();
+    }
+
+    /** What this scheduler's homes say of servers. */
+    public Voices voices() {
+        return voices;
     }
 
     /** Whether this scheduler should shed its work. */
@@ -376,6 +390,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         admin.route("GET", LeaseCalls.ROUTE, Access.SERVER, 0, request -> AdminReply.json(grantLease(request)));
         if (homes != null) {
             servePlayed(homes, admin);
+            supply.onPoll(this::hearUnenrolled);
+            admin.route("GET", Voices.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(voices.recent()));
             supply.serveHomes(homes);
             supply.serveWatchers(homes, this::hearsAllSchedulers, admin.metrics());
             supply.reportTo(admin.metrics());
@@ -395,9 +411,20 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                     playedFromCaches.touch(id);
                 }
             }
+            if (report.ageMs() == 0) {
+                voices.hear(report.home(), Addresses.ofSender(request.caller()), report.words());
+            }
             Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
             return tally == null ? AdminReply.empty() : AdminReply.json(tally);
         });
+    }
+
+    private void hearUnenrolled(AdminRequest poll) {
+        String token = poll.optional(DirectoryFetcher.UNENROLLED);
+        Listing now = current();
+        if (token != null && now != null && token.equals(now.settings().keys().enrolmentTokenHash())) {
+            voices.hearUnenrolled(Addresses.ofSender(poll.caller()));
+        }
     }
 
     private void follow() {

@@ -8,6 +8,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import hearthcast.core.ledger.LedgerEntry;
+import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
@@ -122,22 +123,24 @@ public final class LedgerServer implements AutoCloseable {
         repeat("ledger-clock", new Timekeeper(replica, accounts, canAllTick));
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
-            startFront(number, me, replica, relay, keys, census::hasEveryKey, metrics);
+            Loop loop = own(new Loop("front-" + number));
+            DatagramSocket socket = own(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port()))));
+            ServerSockets.prepare(socket, "front-" + number, admin.metrics());
+            startFront(number, loop, socket, me, replica, relay, keys, census::hasEveryKey, metrics);
         }
         admin.ready();
     }
 
     private void startFront(
             int number,
+            Loop loop,
+            DatagramSocket socket,
             Server me,
             Replica replica,
             ReplicaLog.Relay relay,
             Supplier<Keyring> keys,
             BooleanSupplier hasEveryKey,
             LedgerMetrics metrics) {
-        Loop loop = own(new Loop("front-" + number));
-        DatagramSocket socket =
-                own(me.answering(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port())))));
         LoopEnv env = new LoopEnv(loop, socket);
         ReplicaLog log = new ReplicaLog(replica, relay, loop);
         Front front = new Front(

@@ -16,6 +16,7 @@ import hearthcast.core.origin.DatagramCosts;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import hearthcast.daemon.LoopWatch;
+import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
@@ -141,7 +142,7 @@ public final class OriginProcess implements AutoCloseable {
         janitor = new Janitor(store, cache);
 
         Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
-        me.answering(endpoint.socket());
+        ServerSockets.prepare(endpoint.socket(), "origin", admin.metrics());
         EgressLimiter limiter = new EgressLimiter(share(), this::share, Loop.nowUs());
         pacer = new Pacer(loop, limiter, hooks.beforeEgress());
         origin = loop.call(() -> {

@@ -4,6 +4,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.daemon.LoopWatch;
+import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Tuning;
 import hearthcast.server.directory.DirectorySync;
@@ -38,7 +39,10 @@ final class ShardHost implements AutoCloseable {
         this.wiring = wiring;
         loop = new Loop("shard-" + local);
         try {
-            socket = me.answering(DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local))));
+            socket = ServerSockets.prepare(
+                    DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local))),
+                    "shard-" + local,
+                    admin.metrics());
         } catch (RuntimeException e) {
             loop.close();
             throw e;
@@ -88,6 +92,7 @@ final class ShardHost implements AutoCloseable {
                     new RoutedSocket(socket, directory),
                     wiring,
                     env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
+            shard.passWordsTo(directory.voices());
             socket.dedicate(READ_EVERY_US);
             admin.metrics().counters(shard.counters(), ShardSeries::of, "shard", Integer.toString(local));
             RecentCounts recent = new RecentCounts(shard.counters());

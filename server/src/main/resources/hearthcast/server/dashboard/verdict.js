@@ -120,8 +120,10 @@ function alarms(view, { all, regions }) {
   const raised = (...rows) => rows.filter(([when]) => when).map(([, ...alarm]) => alarm);
   return {
     felt: raised(
+      ...view.complaints.filter(({ isOfViewers }) => !isOfViewers).map(({ sentence }) => [true, "bad", sentence]),
       [refused > 0.999 && !isOver, "bad", `Every sampled request is refused${why}`],
       [refused > 0 && refused <= 0.999 && !isOver, "bad", `${percent(refused)} of sampled requests are refused${why}`],
+      ...view.complaints.filter(({ isOfViewers }) => isOfViewers && !(refused > 0 && !isOver)).map(({ sentence }) => [true, "bad", sentence]),
       [unscheduled, "bad", `Viewers in ${unscheduled} ${isFallingBack ? "are sent to the fallback" : "cannot start"}: no scheduler answers`],
       [all.origin_frozen_channels > 0, "bad", "A live stream has stopped; the status command names it"],
       [noOrigin && all.scheduler_boxes === 0, "bad", "Viewers have no source: no box and no origin"],

@@ -399,6 +399,25 @@ class DashboardPageTest {
         assertThat(tab.text("#alarms")).isEqualTo("Central is at its cap of 8 Mbps");
     }
 
+    @Test
+    void aServerThatRunsButFailsHomesIsNamedWithItsCause() throws Exception {
+        levels.put("homes_failed_share:failing=origin-0:cause=unreachable:port=tcp/7200", 0.8);
+        show();
+
+        assertThat(header()).startsWith("bad: origin-0: 80% of the homes that need it get no answer at tcp/7200");
+        assertThat(tab.text("#servers")).containsPattern("origin-0\\s+failing");
+    }
+
+    @Test
+    void refusalsOutsideTheSampleReachTheHeader() throws Exception {
+        levels.put("homes_failed_share:failing=north:cause=cap_full:port=", 1.0);
+        show();
+
+        assertThat(header())
+                .startsWith("bad: In north, 100% of viewers are refused")
+                .contains("at its cap");
+    }
+
     private void playNothing() {
         rates.replaceAll((key, rate) -> key.contains("_bytes:") ? 0 : rate);
     }
@@ -427,7 +446,7 @@ class DashboardPageTest {
                             status(
                                     server.role() == Role.SCHEDULER
                                             ? "scheduler|directory|reserved|cap"
-                                            : server.role().label() + "|cap",
+                                            : server.role().label() + "|cap|homes",
                                     second,
                                     leads));
                 }

@@ -82,7 +82,8 @@ final class HomePolls {
                 List.of(),
                 List.of(),
                 Map.of(),
-                false));
+                false,
+                List.of()));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);
     }
