@@ -119,6 +119,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Credit for bytes that never left the house](farming.md)
 - [Rejoining after a lost disk](replica-rejoin.md)
 - [Recovery: no copy is given up for one that has not heard it](recovery.md)
+- [Restores: every command has a stamp, and one merge takes in any copy](restores.md)
 - [Copied data folders](copied-folders.md)
 
 ## Formats and releases
