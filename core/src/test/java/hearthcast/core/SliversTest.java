@@ -13,6 +13,8 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskEncoder;
@@ -137,6 +139,33 @@ class SliversTest {
         stage.runMs(60_000);
 
         assertThat(shelves(caches)).containsExactly(SHELF);
+        assertThat(shards.getFirst().counters().get(ShardCounter.NOW_OLD_HOMES)).isOne();
+    }
+
+    @Test
+    void andSoDoNewOnesWhileTheirViewersAreOlder() {
+        leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
+        lend(true);
+        play();
+        List<MemoryCache> caches = addEmpty(SLOW_BYTES_PER_S);
+        stage.runMs(60_000);
+
+        assertThat(shelves(caches)).containsExactly(SHELF);
+    }
+
+    @Test
+    void aShardSaysWhichTitlesItMayCutAndThatOneOlderViewerHoldsUpParity() {
+        lendEmpty(SLOW_BYTES_PER_S);
+        Counters<ShardCounter> counters = shards.getFirst().counters();
+        assertThat(counters.get(ShardCounter.NOW_SLIVERS_ABOVE_KBPS)).isZero();
+        stage.runMs(60_000);
+        assertThat(counters.get(ShardCounter.NOW_SLIVERS_ABOVE_KBPS)).isBetween(1L, SLOW_BYTES_PER_S / 125L);
+        assertThat(counters.get(ShardCounter.NOW_OLD_HOMES)).isZero();
+
+        leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
+        play();
+        stage.runMs(60_000);
+        assertThat(counters.get(ShardCounter.NOW_OLD_HOMES)).isOne();
     }
 
     @Test
@@ -200,6 +229,10 @@ class SliversTest {
     /** Fifty boxes, whose caches hold the film about ten times. Two have room for all of it. */
     private List<MemoryCache> lendEmpty(int bytesPerS) {
         lend(true);
+        return addEmpty(bytesPerS);
+    }
+
+    private List<MemoryCache> addEmpty(int bytesPerS) {
         List<MemoryCache> caches = Stream.generate(MemoryCache::new).limit(50).toList();
         for (int at = 0; at < caches.size(); at++) {
             stage.box(

@@ -1,6 +1,7 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.protocol.Counters;
+import hearthcast.protocol.Times;
 import hearthcast.protocol.message.Router;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,14 @@ final class Census {
 
     /** Boxes that have been silent for this long are no longer waited for, and what they held is copied again. */
     private static final long AWAITED_US = 120_000_000;
+
+    /** Homes before 0.7.0 hold up slivers while they are over this share of the boxes, or of about so many of the latest asks. */
+    private static final double ODD_SHARE = 0.02;
+
+    private static final int ASKS = 1_000;
+
+    /** One such home holds up parity for this long, since it could not play such a title at all. Viewing has a weekly round. */
+    private static final long OLD_HOME_US = 7 * 86_400_000_000L;
 
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];
@@ -41,6 +50,9 @@ final class Census {
     private List<Isp> isps = List.of();
     private List<Isp> walled = List.of();
     private double load;
+    private double oldAskShare;
+    private int asks;
+    private long oldHomeUs = Times.LONG_AGO;
     private int cursor;
     private int settledBoxes;
     private long grewUs;
@@ -82,9 +94,20 @@ final class Census {
         return latest.advertisedBytesPerS / Math.max(1, latest.boxes);
     }
 
-    /** Whether all but the odd box can hold shelves that are cut. */
+    void onAsk(Question ask) {
+        asks = Math.min(asks + 1, ASKS);
+        oldAskShare += ((ask.takesSlivers ? 0 : 1) - oldAskShare) / asks;
+        oldHomeUs = ask.takesSlivers ? oldHomeUs : ask.nowUs;
+    }
+
+    /** Whether all but the odd box can hold shelves that are cut, and all but the odd viewer can play from them. */
     boolean takesCuts() {
-        return latest.old <= latest.boxes / 50;
+        return latest.old <= ODD_SHARE * latest.boxes && oldAskShare <= ODD_SHARE;
+    }
+
+    /** Whether it has lately heard a home that would reject a title with parity. */
+    boolean hasOldHomes() {
+        return nowUs - oldHomeUs < OLD_HOME_US;
     }
 
     /** Whether the boxes have next to nothing on their shelves. */
@@ -168,6 +191,7 @@ final class Census {
         Router router = Candidates.routerOf(kind);
         counting.boxes++;
         counting.old += box.takesCuts ? 0 : 1;
+        oldHomeUs = box.takesCuts ? oldHomeUs : nowUs;
         counting.advertisedBytesPerS +=
                 Math.min(box.advertisedBytesPerS, most * Math.max(1, latest.advertisedBytesPerS));
         counting.filling += box.fillingUntilUs > nowUs ? 1 : 0;

@@ -13,6 +13,7 @@ final class Cutter {
     private Cutting cutting = Cutting.NONE;
     private long offSinceUs = Times.NEVER;
     private boolean hasCut;
+    private long mayCutAboveKbps;
 
     Cutter(Census census, ShelfIndex index) {
         this.census = census;
@@ -23,6 +24,11 @@ final class Cutter {
         return cutting;
     }
 
+    /** What it would keep cut if the catalogue grew until copies were few, as of the last review. 0 if nothing. */
+    long mayCutAboveKbps() {
+        return mayCutAboveKbps;
+    }
+
     /** Call it only while the census is steady. */
     void review(ShelfPlan plan, long nowUs) {
         int shards = plan.region.shards().size();
@@ -30,6 +36,8 @@ final class Cutter {
                 (double) census.boxes() * shards,
                 census.cacheBytes() * shards * Shelf.CACHE_SHARE / plan.catalogBytes,
                 census.meanAdvertisedBytesPerS());
+        Cutting scarce = Cutting.most(lenders.withFewCopies());
+        mayCutAboveKbps = scarce.equals(Cutting.NONE) ? 0 : (long) Math.ceil(scarce.aboveKbps());
         // Homes before 0.7.0 can neither hold slivers nor play from them.
         Cutting least = census.takesCuts() ? inEffect(Cutting.of(lenders), plan) : Cutting.NONE;
         Cutting most = inEffect(Cutting.most(lenders), plan);

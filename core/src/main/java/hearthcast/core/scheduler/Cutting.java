@@ -37,7 +37,11 @@ public record Cutting(double aboveKbps) {
      *
      * @param copies how many times their caches hold the catalogue
      */
-    record Lenders(double boxes, double copies, double meanBytesPerS) {}
+    record Lenders(double boxes, double copies, double meanBytesPerS) {
+        Lenders withFewCopies() {
+            return new Lenders(boxes, TIMES, meanBytesPerS);
+        }
+    }
 
     /** Takes one of the shelves that a plan has in place of a whole one. */
     @FunctionalInterface
@@ -77,7 +81,7 @@ public record Cutting(double aboveKbps) {
     }
 
     /** The rate by which a title is judged, or 0 if it has no track to cut. */
-    static int kbps(Title title) {
+    public static int kbps(Title title) {
         int kbps = 0;
         for (int track = 0; track < title.tracks().size() && !title.live(); track++) {
             int own = (int) Math.min(

@@ -411,6 +411,7 @@ public final class Shard implements Node {
         }
         counters.increment(ShardCounter.ASKS);
         question.read(message, length, link, nowUs);
+        census.onAsk(question);
         question.candidates.place(roster.table());
         question.wall = roster.wallOf(question.candidates);
         question.ispTag = traffic.tag(question.candidates);
@@ -490,6 +491,8 @@ public final class Shard implements Node {
         counters.set(ShardCounter.NOW_RELAYS, crowds.relays(_ -> true));
         counters.set(ShardCounter.NOW_CENTRAL_BYTES_PER_S, central.bytesPerS());
         counters.set(ShardCounter.NOW_SHORTAGE, placer.isShortage() ? 1 : 0);
+        counters.set(ShardCounter.NOW_OLD_HOMES, census.hasOldHomes() ? 1 : 0);
+        counters.set(ShardCounter.NOW_SLIVERS_ABOVE_KBPS, cutter.mayCutAboveKbps());
 
         if (nowUs >= countStrangersUs || otherVersions.size() > counters.get(ShardCounter.NOW_HOMES_OTHER_VERSION)) {
             counters.set(ShardCounter.NOW_HOMES_OTHER_VERSION, otherVersions.size());

@@ -36,6 +36,7 @@ public final class AdminServer implements AutoCloseable {
                 "healthy",
                 "1 while every health check passes.",
                 () -> problems().isEmpty() ? 1 : 0);
+        metrics.gauge(ServerStatus.TAKES_PARITY, "Always 1: it can deal with titles that have parity.", () -> 1);
         metrics.gauge("start_time_seconds", "When the process started, since 1970.", this::startedS);
         metrics.gauge("heap_bytes", "Java heap in use.", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
         open.route("GET", "/health", Access.ANYONE, 0, _ -> healthReply());

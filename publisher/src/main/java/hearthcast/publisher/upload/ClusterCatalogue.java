@@ -14,7 +14,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.server.scheduler.ParityGate;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -26,6 +31,9 @@ final class ClusterCatalogue implements EditionCatalogue {
     /** The titles of a library share one look at the catalogue for this long. */
     private static final Duration LISTING_HOLDS = Duration.ofSeconds(5);
 
+    /** A server that takes longer to give its status costs a title its parity. As for a rollout. */
+    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(3);
+
     /** With one origin of ten left, that many fail once in 100,000 times. */
     private static final int MOST_DRAWS = 32;
 
@@ -36,12 +44,19 @@ final class ClusterCatalogue implements EditionCatalogue {
     /** By id. One stays as it was begun, claimed or first found, so nothing is signed for an edition that has taken its id since. */
     private final Map<Integer, Nonce> nonces = new ConcurrentHashMap<>();
 
+    /** Those of the editions that have parity. */
+    private final Set<Nonce> coded = ConcurrentHashMap.newKeySet();
+
     /** The drafts that each upload resumes. */
     private final Map<Integer, List<Integer>> resumed = new ConcurrentHashMap<>();
 
     private @Nullable Listing listing;
 
     private long listingNs;
+
+    private @Nullable ParityGate gate;
+
+    private long gateNs;
 
     private volatile int expectedViewers;
 
@@ -50,8 +65,10 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     private final ControlClient control;
     private final OriginClient origins;
+    private final ClusterDir cluster;
 
-    ClusterCatalogue(ControlClient control, OriginClient origins) {
+    ClusterCatalogue(ClusterDir cluster, ControlClient control, OriginClient origins) {
+        this.cluster = cluster;
         this.control = control;
         this.origins = origins;
     }
@@ -105,6 +122,29 @@ final class ClusterCatalogue implements EditionCatalogue {
     }
 
     @Override
+    public Title settleParity(Title begun) throws IOException {
+        boolean parity = ParityGate.concerns(begun) && gate().admits(begun);
+        if (parity) {
+            coded.add(begun.nonce());
+        }
+        return begun.withParity(parity);
+    }
+
+    boolean hasParity(int title) {
+        return coded.contains(nonce(title));
+    }
+
+    private synchronized ParityGate gate() throws IOException {
+        if (gate == null || System.nanoTime() - gateNs > LISTING_HOLDS.toNanos()) {
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                gate = ParityGate.of(ServerSurvey.of(client, listing().settings().spec().servers(), SURVEY_TIMEOUT));
+            }
+            gateNs = System.nanoTime();
+        }
+        return gate;
+    }
+
+    @Override
     public @Nullable Title current(String name) throws IOException {
         return found(listing().titleNamed(name));
     }
@@ -117,6 +157,9 @@ final class ClusterCatalogue implements EditionCatalogue {
     private @Nullable Title found(@Nullable Title title) {
         if (title != null) {
             nonces.putIfAbsent(title.id(), title.nonce());
+            if (title.parity()) {
+                coded.add(title.nonce());
+            }
         }
         return title;
     }

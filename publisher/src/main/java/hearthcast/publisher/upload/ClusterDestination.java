@@ -28,7 +28,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         var _ = Signer.of(cluster.manifestSigningKey());
         this.control = control;
         origins = OriginClient.open(cluster);
-        catalogue = new ClusterCatalogue(control, origins);
+        catalogue = new ClusterCatalogue(cluster, control, origins);
         store = new ClusterStore(cluster, origins, catalogue);
         fence = new ClusterFence(control, origins.fence(), catalogue);
         follower = Thread.ofVirtual().name("origin-addresses").start(this::keepFollowing);

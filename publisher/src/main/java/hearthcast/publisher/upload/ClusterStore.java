@@ -176,6 +176,7 @@ final class ClusterStore implements EditionStore {
     }
 
     private Segment sign(Signer signer, long key, byte[] content) {
-        return signer.sign(key, catalogue.nonce(SegmentKey.title(key)), content);
+        int title = SegmentKey.title(key);
+        return signer.sign(key, catalogue.nonce(title), content, catalogue.hasParity(title));
     }
 }

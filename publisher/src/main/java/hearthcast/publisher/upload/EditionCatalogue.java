@@ -22,6 +22,11 @@ public interface EditionCatalogue {
         return Nonce.NONE;
     }
 
+    /** An on-demand edition that has just begun, as it is to be listed: with parity, if its segments will be signed so. */
+    default Title settleParity(Title begun) throws IOException {
+        return begun;
+    }
+
     /** The edition that this name leads to. */
     @Nullable
     Title current(String name) throws IOException;
