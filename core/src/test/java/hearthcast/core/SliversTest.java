@@ -9,9 +9,11 @@ import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Counters;
@@ -122,6 +124,27 @@ class SliversTest {
                 .allSatisfy(kind -> assertThat(caches)
                         .filteredOn(cache -> cache.saved.containsKey(Shelf.sliver(SHELF, kind)))
                         .hasSizeGreaterThan(1));
+    }
+
+    @Test
+    void theLightTracksOfACutTitleSpreadAndPlayWithoutTheOrigin() {
+        List<MemoryCache> caches = lendEmpty(SLOW_BYTES_PER_S);
+        Track picture = new Track(4_000, SEGMENT_BYTES, 4_000, 1, Track.NONE);
+        Track sound = new Track(64, 32_000, 4_000, 1, Track.NONE);
+        Track index = new Track(2, 1_000, 4_000, 1, Track.NONE);
+        stage.catalog =
+                Catalog.of(List.of(stage.catalog.titles().getFirst().withTracks(List.of(picture, sound, index))));
+
+        stage.runUntil(() -> shards.getFirst().explainTitle(0).leastCopies() >= 2, 300_000);
+        assertThat(shelves(caches)).contains(Shelf.light(SHELF)).doesNotContain(SHELF);
+
+        stage.transport.deadOrigins.add(Stage.ORIGIN);
+        for (int track = 0; track < 3; track++) {
+            Ending ending = new Ending();
+            stage.viewer(60 + track).request(SegmentKey.of(0, track, 0), 4_000_000, true, false, ending);
+            stage.runMs(4_000);
+            assertThat(ending.ends).as("track %d", track).containsExactly("PLAYED");
+        }
     }
 
     @Test

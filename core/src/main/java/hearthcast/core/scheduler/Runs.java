@@ -101,6 +101,7 @@ final class Runs {
         wholes = dealt == null ? wholes : throngs.placesForWholes(ask, dealt, wholes);
         list.beginDraw(wholes);
         list.sample(index.holders(Shelf.of(ask.segment)), reel, rung);
+        list.sampleLight(index.holders(Shelf.light(Shelf.of(ask.segment))), reel, rung);
         if (crowd != null) {
             list.sample(crowd.carriers(-1).all, rung);
         }

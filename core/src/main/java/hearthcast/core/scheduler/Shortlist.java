@@ -177,16 +177,28 @@ final class Shortlist {
 
     /** Offers a sample of a shelf's holders to the draw. */
     void sample(Holders shelf, Reel reel, int rung) {
-        int low = reel.cell(0);
-        int wished = reel.cell(rung);
-        int samples = SAMPLE_TIMES * Math.max(2, until - from);
-        int looked = 0;
-        int passed = 0;
-        outsiderSamples = samples;
         holders = 0;
         lowBytesPerS = 0;
         wishedBytesPerS = 0;
         held = false;
+        sampleCells(shelf, reel.cell(0), reel.cell(rung), rung);
+    }
+
+    /** Then the same for the shelf of a cut title's light tracks, whose cells leave out any rung that suits slivers. */
+    void sampleLight(Holders shelf, Reel reel, int rung) {
+        if (shelf.size > 0 && !reel.suitsSlivers(0)) {
+            sampleCells(shelf, reel.cell(0), reel.suitsSlivers(rung) ? 0 : reel.cell(rung), rung);
+        }
+    }
+
+    private void sampleCells(Holders shelf, int low, int wished, int rung) {
+        int samples = SAMPLE_TIMES * Math.max(2, until - from);
+        int looked = 0;
+        int passed = 0;
+        outsiderSamples = samples;
+        int found = 0;
+        double lowSum = 0;
+        double wishedSum = 0;
         int at = shelf.drawn(random.nextInt());
         for (int next = Math.min(shelf.slots.length, at + 2 * samples) - 1; next >= at; next--) {
             fetched += roster.mark(Holders.box(shelf.slots[next]));
@@ -201,9 +213,9 @@ final class Shortlist {
                 boolean hasWished = (cells & wished) != 0;
                 float score = isBarred(Holders.box(entry)) ? 0 : Float.intBitsToFloat(mark & ~Roster.NO_SCORE);
                 held |= hasWished;
-                holders += score > 0 ? 1 : 0;
-                lowBytesPerS += score;
-                wishedBytesPerS += hasWished ? score : 0;
+                found += score > 0 ? 1 : 0;
+                lowSum += score;
+                wishedSum += hasWished ? score : 0;
                 samples -= (hasWished || !ask.upper)
                                 && offer(
                                         Holders.box(entry),
@@ -216,9 +228,9 @@ final class Shortlist {
             }
         }
         double scale = (double) shelf.size / Math.max(1, looked);
-        holders *= scale;
-        lowBytesPerS *= scale;
-        wishedBytesPerS *= scale;
+        holders += found * scale;
+        lowBytesPerS += lowSum * scale;
+        wishedBytesPerS += wishedSum * scale;
     }
 
     /** Adds up the holders of a cell, from a sample, and offers none. */

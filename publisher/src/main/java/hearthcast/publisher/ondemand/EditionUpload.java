@@ -253,8 +253,10 @@ public final class EditionUpload {
                 return current;
             }
             int id = destination.catalogue().begin(name, fingerprint(), inPlace);
-            Title title = destination.catalogue().settleParity(new Title(id, name, edition.tracks(), false, 0, 0)
-                    .withNonce(destination.catalogue().nonce(id)));
+            Title title = destination
+                    .catalogue()
+                    .settleParity(new Title(id, name, edition.tracks(), false, 0, 0)
+                            .withNonce(destination.catalogue().nonce(id)));
             send(id);
             // A commit that fails may still have happened, so from here on nothing is discarded.
             if (replaces == null) {

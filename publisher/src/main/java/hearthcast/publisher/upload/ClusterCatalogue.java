@@ -1,6 +1,9 @@
 package hearthcast.publisher.upload;
 
 import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
 import hearthcast.core.catalog.Nonce;
@@ -8,6 +11,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Predecessor;
+import hearthcast.server.scheduler.ParityGate;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -16,10 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import hearthcast.client.admin.AdminClient;
-import hearthcast.client.admin.ServerSurvey;
-import hearthcast.client.cluster.ClusterDir;
-import hearthcast.server.scheduler.ParityGate;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -137,7 +137,8 @@ final class ClusterCatalogue implements EditionCatalogue {
     private synchronized ParityGate gate() throws IOException {
         if (gate == null || System.nanoTime() - gateNs > LISTING_HOLDS.toNanos()) {
             try (AdminClient client = AdminClient.operator(cluster)) {
-                gate = ParityGate.of(ServerSurvey.of(client, listing().settings().spec().servers(), SURVEY_TIMEOUT));
+                gate = ParityGate.of(
+                        ServerSurvey.of(client, listing().settings().spec().servers(), SURVEY_TIMEOUT));
             }
             gateNs = System.nanoTime();
         }
