@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event has run for minutes when its publisher starts, and all of it comes to be played. */
 class LongPastTest extends ChannelStage {
@@ -367,13 +366,12 @@ class LongPastTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "VLC stands still at a timeline that grows backwards",
-            withExceptions = AssertionError.class)
     void aRunningMpdHasWhatCameBeforeItsPublisher() throws Exception {
         joinADeepMpd(1000);
 
-        assertThat(timeline(2)).contains("0 s: a 900 0");
+        assertThat(timeline(2)).hasSize(100).startsWith("0 s: a 900 0");
+        assertThat(track(2)).hasSize(100);
+        assertInStep();
     }
 
     private LiveChannel joinADeepMpd(int depthS) throws IOException {

@@ -56,7 +56,7 @@ public final class LiveChannel {
     /** How long origins that restart together get to find each other, before their doubt costs a new edition. */
     private static final long CONFIRMATION_MS = 2_000;
 
-    /** How long the rest of them get to start, if a leap would drop a long past. */
+    /** How long the rest of them get to start, if a leap would cost those who are watching a long past. */
     private static final long RETURN_MS = 30_000;
 
     /** The same for standbys to tell control, after a crash of the origins, that they have written nothing. */
@@ -287,8 +287,7 @@ public final class LiveChannel {
         }
         try {
             if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
-                remake = stream.hasDroppedPast() ? newRemake(stream.recording(), nowMs) : null;
-                state = remake == null ? State.ENDED : state;
+                state = State.ENDED;
             }
             endCheck = stream.isEnding(nowMs) ? endCheck : null;
             doubtedMs = Long.MAX_VALUE;

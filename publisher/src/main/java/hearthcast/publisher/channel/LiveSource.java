@@ -11,6 +11,7 @@ import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.live.Watched;
 import hearthcast.publisher.read.Mpd;
+import hearthcast.publisher.read.Reference;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -136,6 +137,10 @@ final class LiveSource {
                 .mapToInt(LiveManifest::segmentMs)
                 .max()
                 .orElse(0);
+    }
+
+    Stream<Reference> files() {
+        return manifests.values().stream().flatMap(LiveManifest::files);
     }
 
     List<LiveTrack> tracks() {

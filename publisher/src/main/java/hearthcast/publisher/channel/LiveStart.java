@@ -158,11 +158,6 @@ final class LiveStart {
         Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
         if (after == null) {
             requireNoHiddenEnd();
-            if (finishesEvent) {
-                // Nobody is watching any more, and a new programme has all that the encoder lists.
-                finishesEvent = false;
-                return startOver();
-            }
             leaps = true;
             return adopt(from, nowMs);
         }
@@ -220,8 +215,7 @@ final class LiveStart {
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
-        // A leap drops the past, which a recording then gets again from its encoder.
-        long missedMs = leaps && stream.source().hasEnded() ? Long.MAX_VALUE : Leap.ageMs(from.index, calendar);
+        long missedMs = Leap.ageMs(from.index, calendar);
         stream = streams.get();
         Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);

@@ -67,6 +67,7 @@ public final class LiveStream {
     private final LiveSource source;
     private final LiveIndexes indexes = new LiveIndexes();
     private final Pager pager;
+    private final Mending mending;
     private final Deque<List<EditionPart>> unsent = new ArrayDeque<>();
     private final long endAfterMs;
     private final Consumer<String> notices;
@@ -118,6 +119,7 @@ public final class LiveStream {
         this.notices = notices;
         this.source = new LiveSource(live);
         this.pager = new Pager(live.files);
+        this.mending = new Mending(live, source, env.background());
         this.endAfterMs = endAfterMs;
     }
 
@@ -159,7 +161,7 @@ public final class LiveStream {
         changedAtMs = changed ? nowMs : changedAtMs;
         boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
         movedAtMs = hasMoved ? nowMs : movedAtMs;
-        boolean isStuck = !hasMoved && source.hasUntaken();
+        boolean isStuck = !hasMoved && (source.hasUntaken() || mending.isBusy());
         stuckMs = isStuck ? stuckMs + Math.min(nowMs - refreshedAtMs, LONGEST_TRY_MS) : 0;
         refreshedAtMs = nowMs;
         if (!source.isReady(true)) {
@@ -244,12 +246,6 @@ public final class LiveStream {
         return movedAtMs;
     }
 
-    /** Whether the encoder may list segments that a leap, a late start or a full window kept from players. */
-    boolean hasDroppedPast() {
-        return live.notes.containsKey(LiveTitle.LATE_NOTE)
-                || (live.notes.containsKey(LiveTitle.LEAP_NOTE) && !live.shortened.isEmpty());
-    }
-
     boolean hasEdition() {
         return listing != null;
     }
@@ -265,11 +261,6 @@ public final class LiveStream {
         TitleIndex index = from.index();
         lastIndex = index;
         offeredIndex = index;
-        live.notes.compute(
-                LiveTitle.LEAP_NOTE,
-                (note, _) -> from.leap() != null ? "" : index.notes().get(note));
-        live.notes.compute(LiveTitle.LATE_NOTE, (note, _) -> index.notes().get(note));
-
         pager.adopt(index);
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
@@ -312,6 +303,7 @@ public final class LiveStream {
                         .toList());
         unsent.clear();
         pager.leave();
+        mending.onNewEdition();
         published = Map.of();
         dirty = true;
         ended = false;
@@ -358,7 +350,7 @@ public final class LiveStream {
         long usualMs = BREAK_MS + 2L * source.segmentMs();
         return source.hasEnded()
                 && nowMs - changedAtMs >= (endAfterMs == USUAL_END ? usualMs : endAfterMs)
-                && (!source.hasUntaken() || stuckMs >= usualMs);
+                && ((!source.hasUntaken() && !(isListed && mending.isBusy())) || stuckMs >= usualMs);
     }
 
     /** Publishes whatever is new, and tells whether the stream goes on. After a failure, the next call takes up where it left off. */
@@ -379,6 +371,7 @@ public final class LiveStream {
                             ? Set.of()
                             : destination.store().stock(listing().title().id()));
         }
+        dirty |= isListed && mending.poll(destination.store(), nowMs);
         refresh(nowMs);
         ended = isEnding(nowMs) && mayEnd.getAsBoolean();
         if (ended && source.hasUntaken()) {
@@ -397,7 +390,8 @@ public final class LiveStream {
         if (isListed) {
             listing().update(destination.catalogue(), live.tracks(), tracks(), source.segmentMs(), nowMs);
         }
-        if (nowMs - trimmedAtMs >= TRIM_EVERY_MS) {
+        // Origins would refuse what is sent again behind a trim.
+        if (nowMs - trimmedAtMs >= TRIM_EVERY_MS && !mending.isBusy()) {
             trimmedAtMs = nowMs;
             trim(destination);
         }

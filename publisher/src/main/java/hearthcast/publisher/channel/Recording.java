@@ -5,7 +5,6 @@ import hearthcast.client.hls.TitleIndex;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
-import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.read.Reference;
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The media of a channel that has ended or been abandoned, by which a later publisher tells whether its encoder has the same event. */
 final class Recording {
+    /** In the index of a programme whose past a publisher of 0.6.0 has dropped. */
+    private static final String LEAP_NOTE = "leapt";
+
     private record Mark(long length, long checksum) {
         static Mark of(Piece piece) {
             return new Mark(piece.length(), piece.checksum());
@@ -88,7 +90,7 @@ final class Recording {
         }
         last = ofTop.isEmpty() ? null : ofTop.lastEntry().getValue();
         hasEnded = index.hasEnded();
-        hasLeapt = index.notes().containsKey(LiveTitle.LEAP_NOTE);
+        hasLeapt = index.notes().containsKey(LEAP_NOTE);
     }
 
     int edition() {

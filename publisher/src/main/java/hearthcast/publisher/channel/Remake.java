@@ -9,8 +9,8 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /**
- * Gives an event that has ended what a {@link Leap}, a late start, a full window or a gap left out, as a new programme from all
- * that its encoder lists. That is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
+ * A later run's replacement for a recording with gaps or lost segments: a new programme, from all that the finished encoder
+ * lists. That is listed only once it is whole and has all of the recording, so a failure costs nothing. For one thread at a time.
  */
 final class Remake {
 

@@ -9,6 +9,7 @@ import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.MpdLinks;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;
+import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Representation;
 import hearthcast.server.source.Urls;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ public final class LiveDash implements LiveManifest {
     private final LiveTimeline timeline;
     private final LiveLanes lanes;
     private final LiveIntake intake;
+    private final MissedPast past;
     private final SourceClock clock;
 
     /** When it was first read, by the calendar. */
@@ -63,6 +65,7 @@ public final class LiveDash implements LiveManifest {
         this.timeline = new LiveTimeline(players, title.calendar);
         this.lanes = new LiveLanes(title, file.file().path());
         this.intake = new LiveIntake(title, timeline, players, lanes);
+        this.past = new MissedPast(title, timeline, players);
         this.clock = new SourceClock(title);
         this.openedMs = title.calendar.millis();
     }
@@ -95,6 +98,7 @@ public final class LiveDash implements LiveManifest {
         }
         boolean hasTaken = takes && intake.take(mpd, nowMs);
         sightedMs = hasTaken && intake.clockedUntilMs() > openedMs ? nowMs : sightedMs;
+        hasTaken |= takes && past.take(mpd, isEnded, nowMs);
         if (takes && intake.isDenied()) {
             file.onDenied();
         }
@@ -109,7 +113,7 @@ public final class LiveDash implements LiveManifest {
 
     @Override
     public boolean hasUntaken() {
-        return intake.hasUntaken();
+        return intake.hasUntaken() || players.due() != null;
     }
 
     @Override
@@ -162,6 +166,14 @@ public final class LiveDash implements LiveManifest {
     }
 
     @Override
+    public Stream<Reference> files() {
+        Mpd mpd = source;
+        return mpd == null || players.periods().isEmpty()
+                ? Stream.empty()
+                : past.filesUpTo(players.endMs() + segmentMs(), mpd);
+    }
+
+    @Override
     public List<LiveTrack> tracks() {
         return players.periods().isEmpty()
                 ? List.of()
@@ -172,6 +184,7 @@ public final class LiveDash implements LiveManifest {
 
     @Override
     public Map<String, String> render(boolean ended, int listedTracks) {
+        past.onRender(ended);
         return Map.of(file.file().path(), players.render(Objects.requireNonNull(source), ended, listedTracks));
     }
 
@@ -179,7 +192,7 @@ public final class LiveDash implements LiveManifest {
     public void adopt(Adoption from) {
         String text = from.index().playlists().get(file.file().path());
         if (text != null) {
-            players.adopt(text, lanes);
+            players.adopt(text, from.index().notes(), lanes);
             if (from.leap() != null) {
                 timeline.leap(from.leap());
             }

@@ -232,7 +232,9 @@ final class LiveIntake {
             if (placed != null) {
                 LivePeriod period = timeline.carrierOf(source, one, slot);
                 Series series = period.series.get(one.key());
-                period.add(series != null ? series : open(period, lane, read), slot, placed);
+                period.add(
+                        series != null ? series : open(period, lane, read),
+                        new LivePeriod.Cut(slot.time(), slot.duration(), placed, false));
                 players.noteDuration(one, slot);
                 if (read.part().dating() != null) {
                     clockedUntilMs = Math.max(clockedUntilMs, timeline.edge().ownStartMs() + one.endMs(slot));

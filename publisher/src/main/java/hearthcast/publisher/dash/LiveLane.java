@@ -162,7 +162,7 @@ final class LiveLane {
             return false;
         }
         Dating name = new Dating(dating.sinceMs, dating.template, false);
-        if (!isOld(stat, dating)) {
+        if (!isOld(stat, dating.sinceMs)) {
             written.addLast(name);
             if (written.size() > TEMPLATES_KEPT) {
                 written.removeFirst();
@@ -182,14 +182,14 @@ final class LiveLane {
             return written.contains(name);
         }
         try {
-            return !isOld(title.source.stat(part.initialization), dating);
+            return !isOld(title.source.stat(part.initialization), dating.sinceMs);
         } catch (BadInput | UncheckedIOException _) {
             return true;
         }
     }
 
-    private static boolean isOld(Stat stat, Dating dating) {
-        return stat.modifiedMs() != 0 && stat.modifiedMs() + DATE_ERROR_MS < dating.sinceMs;
+    static boolean isOld(Stat stat, long sinceMs) {
+        return stat.modifiedMs() != 0 && stat.modifiedMs() + DATE_ERROR_MS < sinceMs;
     }
 
     private static boolean hasContent(List<Ready> ready) {

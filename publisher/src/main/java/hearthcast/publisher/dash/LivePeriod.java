@@ -7,10 +7,10 @@ import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.read.Locator;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.Representation;
-import hearthcast.publisher.read.Representation.Slot;
 import hearthcast.publisher.read.Xml;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +28,8 @@ final class LivePeriod {
     /** The schemes whose value is the id of the period that an adaptation set goes on from. */
     private static final String FOLLOWS = "urn:mpeg:dash:period[-_](continuity|connectivity):.*";
 
-    record Cut(long time, long duration, Placed placed) {}
+    /** @param isLate whether it was listed behind the edge, so that players who were watching do not get it */
+    record Cut(long time, long duration, Placed placed, boolean isLate) {}
 
     /** One representation's segments, of which it has one at least. */
     static final class Series {
@@ -59,6 +60,10 @@ final class LivePeriod {
 
         long millis(long time) {
             return Math.round((double) (time - timeOffset) * 1000 / (double) timescale);
+        }
+
+        boolean isShown(int listedTracks, boolean withLate) {
+            return track < listedTracks && (withLate || cuts.stream().anyMatch(cut -> !cut.isLate));
         }
 
         /** Rounded down, so that there is media up to it. */
@@ -116,9 +121,28 @@ final class LivePeriod {
         return opened;
     }
 
-    void add(Series to, Slot slot, Placed placed) {
-        to.cuts.add(new Cut(slot.time(), slot.duration(), placed));
-        files.alias(folder(to) + slot.time() + to.extension, placed);
+    void add(Series to, Cut cut) {
+        to.cuts.add(cut);
+        files.alias(folder(to) + cut.time + to.extension, cut.placed);
+    }
+
+    /** These may lie anywhere among the others. */
+    void addLate(Series to, List<Cut> late) {
+        late.forEach(cut -> add(to, cut));
+        List<Cut> inOrder =
+                to.cuts.stream().sorted(Comparator.comparingLong(Cut::time)).toList();
+        to.cuts.clear();
+        to.cuts.addAll(inOrder);
+    }
+
+    /** Whether the time on the players' timeline is before all that it has of this representation. */
+    boolean startsAfter(String key, long timeMs) {
+        Series one = series.get(key);
+        return one != null && timeMs < startMs + one.millis(one.cuts.getFirst().time);
+    }
+
+    boolean hasLate() {
+        return series.values().stream().anyMatch(one -> one.cuts.stream().anyMatch(Cut::isLate));
     }
 
     /** How far all its sound and pictures go that are running, on the players' timeline. */
@@ -163,8 +187,8 @@ final class LivePeriod {
     }
 
     /** Whether a player would find anything in it. */
-    boolean hasAny(int listedTracks) {
-        return keys.stream().map(series::get).anyMatch(one -> one != null && one.track < listedTracks);
+    boolean hasAny(int listedTracks, boolean withLate) {
+        return keys.stream().map(series::get).anyMatch(one -> one != null && one.isShown(listedTracks, withLate));
     }
 
     /** Forgets the segments that end before this time, but for each representation's last. */
@@ -178,7 +202,13 @@ final class LivePeriod {
     }
 
     /** Writes it into {@code root} before {@code at}, between the periods that players get before and after it. */
-    void render(Element root, Element at, int listedTracks, @Nullable LivePeriod before, @Nullable LivePeriod after) {
+    void render(
+            Element root,
+            Element at,
+            int listedTracks,
+            boolean withLate,
+            @Nullable LivePeriod before,
+            @Nullable LivePeriod after) {
         Element period = (Element) root.insertBefore(root.getOwnerDocument().importNode(described, true), at);
         period.setAttribute("id", Integer.toString(id));
         period.setAttribute("start", Mpd.duration(startMs));
@@ -195,10 +225,10 @@ final class LivePeriod {
             for (Element representation : Xml.children(set, "Representation")) {
                 clear(representation);
                 Series one = series.get(keys.get(next++));
-                if (one == null || one.track >= listedTracks) {
+                if (one == null || !one.isShown(listedTracks, withLate)) {
                     set.removeChild(representation);
                 } else {
-                    address(representation, one);
+                    address(representation, one, withLate);
                 }
             }
             if (Xml.children(set, "Representation").isEmpty()) {
@@ -232,7 +262,7 @@ final class LivePeriod {
         }
     }
 
-    private void address(Element representation, Series one) {
+    private void address(Element representation, Series one, boolean withLate) {
         Element template = Xml.add(representation, "SegmentTemplate");
         String folder = Locator.uriOf(mpdPath, folder(one));
         template.setAttribute("timescale", Long.toString(one.timescale));
@@ -246,6 +276,9 @@ final class LivePeriod {
         Cut before = null;
         int repeats = 0;
         for (Cut cut : one.cuts) {
+            if (cut.isLate && !withLate) {
+                continue;
+            }
             if (run != null
                     && before != null
                     && cut.time == before.time + before.duration

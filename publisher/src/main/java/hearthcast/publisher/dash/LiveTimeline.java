@@ -36,6 +36,9 @@ final class LiveTimeline {
     /** How far back segments are looked for if only the clock numbers them and the manifest names no depth. */
     private static final long BACKLOG_MS = 3_600_000;
 
+    /** The same behind the edge. An event is no longer, and such a timeline may count from 1970. */
+    private static final long PAST_MS = 86_400_000;
+
     private static final int LEAST_DEPTH_SEGMENTS = 4;
 
     private final PlayersMpd players;
@@ -179,6 +182,9 @@ final class LiveTimeline {
             floorMs = leaps && edgeMs != Mpd.UNKNOWN
                     ? Math.max(splicedMs, edgeMs + shiftMs - players.segmentMs())
                     : splicedMs;
+            if (leaps) {
+                players.onSkipTo(floorMs);
+            }
         }
         sources.values().forEach(source -> source.floorMs = floorMs);
     }
@@ -256,6 +262,41 @@ final class LiveTimeline {
                         ? Math.min(one.endMs(slot), edge.endMs()) <= edge.elapsedMs()
                         : edge.isOver(mpd, nowMs) || isDue(source, one, slot, nowMs))
                 .toList();
+    }
+
+    /** Its segments in this stretch, taken or not, as far as they are in their period and in the window. */
+    List<Slot> listedIn(PlayersMpd.Owed stretch, Mpd mpd, Representation one) {
+        Period period = one.period();
+        long afterMs = Math.max(stretch.afterMs(), players.oldestMs());
+        long fromMs = afterMs - startMs(period);
+        long untilMs = period.durationMs();
+        if (one.isOpenEnded() && (mpd.isDynamic() || untilMs == Mpd.UNKNOWN)) {
+            long depthMs = mpd.millis(mpd.root(), "timeShiftBufferDepth", PAST_MS);
+            fromMs = Math.max(fromMs, edge.elapsedMs() - period.startMs() - depthMs);
+            untilMs = Math.min(stretch.untilMs() - startMs(period), untilMs == Mpd.UNKNOWN ? Mpd.ENDLESS : untilMs);
+            if (untilMs <= Math.max(0, fromMs)) {
+                return List.of();
+            }
+        }
+        return one.liveSlots(fromMs, untilMs).stream()
+                .filter(slot -> one.millisInPeriod(slot.end()) > 0 && one.startMs(slot) < period.endMs())
+                .filter(slot -> middleMs(one, slot) > afterMs && middleMs(one, slot) <= stretch.untilMs())
+                .toList();
+    }
+
+    /** Whether this encoder made the first segment that the period has of this representation, for the same time. */
+    boolean began(LivePeriod period, Representation one) {
+        Series series = period.series.get(one.key());
+        if (series == null || Math.abs(startOf(one, series) + shiftMs - period.startMs) > SAME_START_MS) {
+            return false;
+        }
+        Slot slot = slotAt(one, series.cuts.getFirst().time());
+        return slot != null && isSame(one, slot, series, series.cuts.getFirst());
+    }
+
+    /** On the players' timeline. */
+    long startMs(Period period) {
+        return period.startMs() + shiftMs;
     }
 
     /** How long after its end a segment is looked for. It outlasts the depth by its own duration, and its encoder may be late. */
@@ -420,7 +461,7 @@ final class LiveTimeline {
     }
 
     /** Of the part of the segment that lies in its period, on the players' timeline. */
-    private long middleMs(Representation one, Slot slot) {
+    long middleMs(Representation one, Slot slot) {
         return (one.startMs(slot) + one.endMs(slot)) / 2 + shiftMs;
     }
 
@@ -440,7 +481,10 @@ final class LiveTimeline {
 
     /** Its segment with the media time of the newest that players have. */
     private static @Nullable Slot newestIn(Representation one, Series series) {
-        long time = series.cuts.getLast().time();
+        return slotAt(one, series.cuts.getLast().time());
+    }
+
+    private static @Nullable Slot slotAt(Representation one, long time) {
         long atMs = one.millisInPeriod(time);
         return one.liveSlots(atMs, atMs + 1).stream()
                 .filter(slot -> slot.time() == time)

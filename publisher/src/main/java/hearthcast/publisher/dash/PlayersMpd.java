@@ -22,7 +22,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 
 /** The live MPD that players get: its periods, when each is offered, and its text. */
@@ -38,8 +42,23 @@ final class PlayersMpd {
     private static final long LONGEST_ROUND_MS = 1000;
     private static final long UNEVEN_END_MS = 500;
 
+    /** Where a publisher of 0.6.0 began on the timeline. It left what came before until the end. */
+    private static final String LATE_NOTE = "began at";
+
     /** A long segment sets the pace for this long at least, and for twice as long at most. */
     private static final long PACE_LASTS_MS = 120_000;
+
+    /** The stretch in which the middles of segments lie that players lack, and that the encoder may list. */
+    record Owed(long afterMs, long untilMs) {
+        /** From the timeline's start. */
+        static Owed upTo(long untilMs) {
+            return new Owed(-1, untilMs);
+        }
+
+        boolean isOpenEnded() {
+            return afterMs < 0;
+        }
+    }
 
     private final LiveTitle title;
     private final String path;
@@ -66,6 +85,14 @@ final class PlayersMpd {
     private int longestBeforeMs;
     private long longestSinceMs;
 
+    private @Nullable Owed owed;
+
+    /** Where the window began when it was last rendered. */
+    private long oldestMs = -1;
+
+    /** See {@link TitleIndex#START_NOTE}. */
+    private String start = "";
+
     private String rendered = "";
     private long renderedMs;
 
@@ -88,10 +115,42 @@ final class PlayersMpd {
         startMs = dateMs;
     }
 
+    /** The edge has passed over the time from where players' segments end. */
     void onSkipTo(long timeMs) {
-        if (periods.isEmpty()) {
-            title.notes.put(LiveTitle.LATE_NOTE, Long.toString(timeMs));
+        long afterMs = periods.isEmpty() || periods.getLast().id < lostBelowId ? -1 : endMs();
+        if (timeMs > afterMs) {
+            owed = new Owed(owed == null ? afterMs : Math.min(afterMs, owed.afterMs), timeMs);
         }
+    }
+
+    /** What is owed and still in the window, once players have what follows it. */
+    @Nullable
+    Owed due() {
+        boolean isPassed = owed != null
+                && !periods.isEmpty()
+                && periods.getLast().isOffered
+                && periods.getFirst().id >= lostBelowId
+                && periods.getLast().lastMs() > owed.untilMs;
+        return isPassed ? owed : null;
+    }
+
+    long oldestMs() {
+        return oldestMs;
+    }
+
+    /** More may have come to be owed meanwhile. */
+    void onPaid(Owed paid, boolean hasGrown) {
+        owed = paid.equals(owed) ? null : owed;
+        start = hasGrown ? Leap.newStart() : start;
+    }
+
+    /** The last that starts by then. */
+    @Nullable
+    LivePeriod periodAt(long timeMs) {
+        return periods.reversed().stream()
+                .filter(period -> period.startMs <= timeMs)
+                .findFirst()
+                .orElse(null);
     }
 
     void leap(Leap leap) {
@@ -141,8 +200,15 @@ final class PlayersMpd {
     }
 
     /** Starts from the text that another publisher gave players, whose files have been adopted. */
-    void adopt(String text, LiveLanes lanes) {
-        Mpd published = new Mpd(path, text.getBytes(UTF_8), new PublishedNames(path), null);
+    void adopt(String text, Map<String, String> notes, LiveLanes lanes) {
+        Mpd published = published(text);
+        Predicate<Address> isLate = lateBy(notes.get(TitleIndex.SEQUEL_NOTE + path));
+        start = notes.getOrDefault(TitleIndex.START_NOTE + path, "");
+        String[] ends = notes.getOrDefault(LiveTitle.OWED_NOTE + path, "").split(" ", -1);
+        String began = notes.get(LATE_NOTE);
+        owed = ends.length == 2
+                ? new Owed(Long.parseLong(ends[0]), Long.parseLong(ends[1]))
+                : began == null ? null : Owed.upTo(Long.parseLong(began));
         startMs = published.startMs();
         renderedMs = published.instantMs("publishTime");
         Xml.children(published.root(), "Period")
@@ -155,11 +221,25 @@ final class PlayersMpd {
             LivePeriod period = new LivePeriod(title.files, path, Integer.parseInt(id), atMs, representations);
             period.isOffered = true;
             periods.add(period);
-            representations.forEach(one -> adopt(period, one, lanes));
+            representations.forEach(one -> adopt(period, one, lanes, isLate));
         });
     }
 
-    private void adopt(LivePeriod period, Representation one, LiveLanes lanes) {
+    private Mpd published(String text) {
+        return new Mpd(path, text.getBytes(UTF_8), new PublishedNames(path), null);
+    }
+
+    private Predicate<Address> lateBy(@Nullable String sequel) {
+        if (sequel == null) {
+            return _ -> false;
+        }
+        Set<Address> early = published(sequel).representations().stream()
+                .flatMap(one -> one.slots(Long.MIN_VALUE, 0).stream().map(one::address))
+                .collect(Collectors.toSet());
+        return address -> !early.contains(address);
+    }
+
+    private void adopt(LivePeriod period, Representation one, LiveLanes lanes, Predicate<Address> isLate) {
         List<String> steps = List.of(Objects.requireNonNull(one.template()).split("/", -1));
         int track = Integer.parseInt(steps.get(steps.size() - 2));
         LiveLane lane = lanes.adopt(track, one);
@@ -172,7 +252,8 @@ final class PlayersMpd {
                 steps.getLast().replace("$Time$", ""));
         for (Slot slot : one.slots(Long.MIN_VALUE, 0)) {
             Placed placed = adopted(one.address(slot));
-            period.add(series, slot, placed);
+            period.add(
+                    series, new LivePeriod.Cut(slot.time(), slot.duration(), placed, isLate.test(one.address(slot))));
             lane.track.adopt(placed);
             noteDuration(one, slot);
         }
@@ -190,31 +271,23 @@ final class PlayersMpd {
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), behind * segmentMs());
         long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
         offer(ended, listedTracks);
-        if (shown(listedTracks).getLast().id >= lostBelowId) {
+        if (shown(listedTracks, true).getLast().id >= lostBelowId) {
             periods.removeIf(period -> period.id < lostBelowId);
         }
         if (root.hasAttribute("timeShiftBufferDepth")) {
-            LivePeriod last = shown(listedTracks).getLast();
-            long oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
+            LivePeriod last = shown(listedTracks, true).getLast();
+            oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
             // A period lasts until the next starts, which is how dash.js learns of its end after an outage.
             while (periods.getFirst() != last && periods.get(1).startMs < oldestMs) {
                 periods.removeFirst();
             }
             periods.forEach(period -> period.dropBefore(oldestMs));
             openedMs.keySet().retainAll(periods);
-            title.notes.computeIfPresent(
-                    LiveTitle.LATE_NOTE, (_, began) -> oldestMs < Long.parseLong(began) ? began : null);
             root.setAttribute("timeShiftBufferDepth", Mpd.duration(depthMs));
         }
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));
-        List<Element> theirs = Xml.children(root, "Period");
-        List<LivePeriod> shown = shown(listedTracks);
-        for (int i = 0; i < shown.size(); i++) {
-            LivePeriod before = i == 0 ? null : shown.get(i - 1);
-            LivePeriod after = i + 1 == shown.size() ? null : shown.get(i + 1);
-            shown.get(i).render(root, theirs.getFirst(), listedTracks, before, after);
-        }
-        theirs.forEach(root::removeChild);
+        title.notes.compute(
+                LiveTitle.OWED_NOTE + path, (_, _) -> owed == null || ended ? null : owed.afterMs + " " + owed.untilMs);
         // Low latency is not on offer, and a time that was right when it was written is wrong when it arrives.
         Xml.remove(root, "BaseURL", "ServiceDescription");
         Xml.children(root, "UTCTiming").stream()
@@ -228,9 +301,29 @@ final class PlayersMpd {
         root.removeAttribute("mediaPresentationDuration");
         if (ended) {
             title.notes.put(TitleIndex.RUNNING_NOTE + path, Xml.text((Element) root.cloneNode(false)));
-            Mpd.makeStatic(root, lengthMs(shown.getLast()));
+            Mpd.makeStatic(root, lengthMs(shown(listedTracks, true).getLast()));
         }
-        return withPublishTime(root);
+        Element sequel = periods.stream().anyMatch(LivePeriod::hasLate) ? (Element) root.cloneNode(true) : null;
+        String text = withPublishTime(withPeriods(root, listedTracks, true));
+        if (sequel != null) {
+            withPeriods(sequel, listedTracks, false).setAttribute("publishTime", root.getAttribute("publishTime"));
+        }
+        title.notes.compute(TitleIndex.SEQUEL_NOTE + path, (_, _) -> sequel == null ? null : Xml.text(sequel));
+        title.notes.compute(TitleIndex.START_NOTE + path, (_, _) -> sequel == null ? null : start);
+        return text;
+    }
+
+    /** Puts the players' periods in place of the packager's. */
+    private Element withPeriods(Element root, int listedTracks, boolean withLate) {
+        List<Element> theirs = Xml.children(root, "Period");
+        List<LivePeriod> shown = shown(listedTracks, withLate);
+        for (int i = 0; i < shown.size(); i++) {
+            LivePeriod before = i == 0 ? null : shown.get(i - 1);
+            LivePeriod after = i + 1 == shown.size() ? null : shown.get(i + 1);
+            shown.get(i).render(root, theirs.getFirst(), listedTracks, withLate, before, after);
+        }
+        theirs.forEach(root::removeChild);
+        return root;
     }
 
     /** Sound and pictures seldom end at the same instant, and Shaka waits for good for the little that one of them lacks. */
@@ -240,9 +333,9 @@ final class PlayersMpd {
     }
 
     /** Never none. */
-    private List<LivePeriod> shown(int listedTracks) {
+    private List<LivePeriod> shown(int listedTracks, boolean withLate) {
         List<LivePeriod> shown = periods.stream()
-                .filter(period -> period.isOffered && period.hasAny(listedTracks))
+                .filter(period -> period.isOffered && period.hasAny(listedTracks, withLate))
                 .toList();
         return shown.isEmpty() ? List.of(periods.getFirst()) : shown;
     }

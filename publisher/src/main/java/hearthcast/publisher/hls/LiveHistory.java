@@ -3,6 +3,7 @@ package hearthcast.publisher.hls;
 import hearthcast.BadInput;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a long window that a live playlist already had when its programme began here. The edge must not wait for hours
+ * The part of a long window that a live playlist already had when its programme began here, or that a leap passed over. The edge must not wait for hours
  * of video, and a playlist may not grow backwards (RFC 8216, 6.2.1). So these segments are listed at once, and read
  * by whichever publisher has the programme: from both ends, since viewers go back a little or start over. Only one that cannot be had
  * becomes a gap, since players never ask for a gap again. For one thread at a time.
@@ -36,15 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class LiveHistory {
     /** Keys and maps are read before the channel starts, so the window reaches back over no more of them. */
     private static final int MOST_TAGS = 64;
-
-    /** A new segment waits for the turn that is under way, which ends once it has read so many bytes or files. */
-    private static final int TURN_BYTES = 256 << 10;
-
-    private static final int LOCAL_TURN = 64;
-    private static final int FETCHED_TURN = 2;
-
-    /** A source that fails is asked again a segment later, and the segment is a gap after so many tries at which it gave its newest. */
-    private static final int TRIES = 3;
 
     /**
      * @param number the encoder's
@@ -115,8 +107,12 @@ final class LiveHistory {
         return number;
     }
 
-    /** Owes the segments from {@code oldest} up to the first that were taken, and returns those with an empty one for each before them. */
-    List<Taken> begin(Playlist source, long oldest, List<Taken> taken) {
+    /**
+     * Owes the segments from {@code oldest} up to the first that were taken, and returns those with an empty one for each before them.
+     *
+     * @param ahead how far the players' numbers are ahead of the encoder's, or null if the programme begins with these
+     */
+    List<Taken> begin(Playlist source, long oldest, List<Taken> taken, @Nullable Long ahead) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
         List<Segment> listed = source.segments();
         List<Taken> earlier = LongStream.range(oldest, taken.getFirst().number)
@@ -126,7 +122,11 @@ final class LiveHistory {
         Map<URI, String> prefixes = prefixesOfNamesakes(first, listed);
         owe(
                 earlier.stream()
-                        .map(one -> new Owed(one.number, one.number, one.sequence, promise(one, prefixes)))
+                        .map(one -> new Owed(
+                                one.number,
+                                one.number + (ahead == null ? 0 : ahead),
+                                one.sequence,
+                                promise(one, prefixes, ahead)))
                         .toList(),
                 taken);
         return Stream.concat(earlier.stream(), taken.stream()).toList();
@@ -158,9 +158,13 @@ final class LiveHistory {
         return prefixes;
     }
 
-    private @Nullable Reference promise(Taken earlier, Map<URI, String> prefixes) {
+    /** So does one whose name the programme has had for other bytes. */
+    private @Nullable Reference promise(Taken earlier, Map<URI, String> prefixes, @Nullable Long ahead) {
         Reference file = earlier.segment.reference();
         String prefix = file == null ? null : prefixes.get(file.url());
+        if (file != null && ahead != null && (prefix != null || title.files.hasHad(file.path()))) {
+            prefix = "hearthcast-" + track.track() + "-" + (earlier.number + ahead) + "-";
+        }
         if (file == null || prefix == null) {
             return file;
         }
@@ -217,7 +221,9 @@ final class LiveHistory {
             tellOwed();
         }
         long bytes = 0;
-        for (int files = 0, most = 1; owes() && nowMs >= retryMs && bytes < TURN_BYTES && files < most; files++) {
+        for (int files = 0, most = 1;
+                owes() && nowMs >= retryMs && bytes < LiveBacklog.TURN_BYTES && files < most;
+                files++) {
             boolean isOldest = hasOldest && owed.size() % 2 == 0;
             Deque<Owed> end = isOldest ? owed : owed.reversed();
             Owed one = end.getFirst();
@@ -229,14 +235,17 @@ final class LiveHistory {
                 hasOldest = false;
                 break;
             }
-            if (content == null && isFetched && !segment.optional() && (!givesNewest(listed) || ++failures < TRIES)) {
+            if (content == null
+                    && isFetched
+                    && !segment.optional()
+                    && (!givesNewest(listed) || ++failures < LiveBacklog.TRIES)) {
                 retryMs = nowMs + segment.durationMs();
                 break;
             }
             end.removeFirst();
             tellOwed();
             failures = 0;
-            most = isFetched ? FETCHED_TURN : LOCAL_TURN;
+            most = isFetched ? LiveBacklog.FETCHED_TURN : LiveBacklog.LOCAL_TURN;
             if (file != null && content != null && isSound(file, content)) {
                 track.compare(one.sequence, segment, content.bytes());
                 // A new session may have another name for it than players were given.

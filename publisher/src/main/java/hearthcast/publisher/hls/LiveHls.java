@@ -247,6 +247,11 @@ public final class LiveHls implements LiveManifest {
     }
 
     @Override
+    public Stream<Reference> files() {
+        return listed.stream().flatMap(LivePlaylist::files);
+    }
+
+    @Override
     public List<LiveTrack> tracks() {
         return listed.stream().map(LivePlaylist::track).toList();
     }

@@ -3,6 +3,7 @@ package hearthcast.publisher.hls;
 import hearthcast.client.hls.PlaylistLine;
 import hearthcast.client.hls.TitleIndex;
 import hearthcast.publisher.live.Adoption;
+import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.live.LiveManifest;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,13 @@ final class LivePlaylist {
             long newest,
             long sightedMs,
             @Nullable RuntimeException problem) {}
+
+    /**
+     * The encoder's numbers of what may have been on air between the last known index and the edge.
+     *
+     * @param listedAs the players' number for the first
+     */
+    private record Hole(long from, long until, long listedAs) {}
 
     /** For so many segments, a fetched playlist that has gone back over the same bytes is taken for a mirror that lags. */
     private static final int MOST_LAG = 4;
@@ -106,7 +115,7 @@ final class LivePlaylist {
     /** Whether the window's last segment was first listed together with an end. Under the same lock. */
     private boolean cameWithEnd;
 
-    private @Nullable Playlist latest;
+    private volatile @Nullable Playlist latest;
     private List<Segment> listed = List.of();
     private long first;
     private int segmentMs;
@@ -122,7 +131,9 @@ final class LivePlaylist {
     private long next = -1;
 
     private boolean adopted;
-    private boolean leaps;
+    /** Until it has taken a segment after it. */
+    private @Nullable Leap leap;
+
     private long missedMs;
     private boolean continuesAdopted;
     private boolean isTaking;
@@ -192,6 +203,12 @@ final class LivePlaylist {
         return listsPlaylists && standing.problem() != null;
     }
 
+    /** All that the encoder last listed. */
+    Stream<Reference> files() {
+        Playlist source = latest;
+        return source == null ? Stream.empty() : source.references();
+    }
+
     boolean hasSegments() {
         return window.newest() != null;
     }
@@ -206,16 +223,16 @@ final class LivePlaylist {
             title.notes.compute(TitleIndex.ENDING_NOTE + path(), (_, _) -> cameWithEnd && !over ? "" : null);
             title.notes.compute(
                     TitleIndex.PROMISE_NOTE + path(), (_, _) -> !over && window.showsPromises() ? "" : null);
-            return window.render(over, paceMs);
+            return window.render(path(), over, paceMs);
         }
     }
 
     /** Starts from the text that another publisher gave players. */
     void adopt(String published, Adoption from) {
-        window.adopt(path(), published, from.leap()).forEach(past::add);
+        window.adopt(path(), published, from).forEach(past::add);
         int restarts = Integer.parseInt(from.index().notes().getOrDefault(RESTARTS_NOTE + path(), "0"));
         title.seams.adopt(path(), restarts, window.discontinuities());
-        leaps = from.leap() != null;
+        leap = past.next() < 0 ? null : from.leap();
         missedMs = from.missedMs();
         Placed newest = window.newest();
         edgeNote = from.index().notes().get(EDGE_NOTE + path());
@@ -385,8 +402,10 @@ final class LivePlaylist {
 
     private boolean take(Playlist source, long nowMs) {
         boolean restarted = course == Course.RESTARTED;
-        long from = restarted && adopted ? firstMissed() : restarted ? first : Math.max(first, next);
+        long from = restarted && adopted ? firstMissed(missedMs) : restarted ? first : Math.max(first, next);
         from = restarted ? Math.clamp(resumeAt, from, first + listed.size()) : from;
+        Hole hole = leap == null || listed.isEmpty() ? null : hole(leap, source, restarted);
+        from = hole == null ? from : hole.until;
         int stale = ended
                 ? 0
                 : LiveBacklog.stale(
@@ -410,16 +429,23 @@ final class LivePlaylist {
         if ((restarted || (next < 0 && !listed.isEmpty())) ? !hasContent : shown && ready.isEmpty()) {
             return false;
         }
-        long oldest = stale > 0 && !restarted && !adopted ? history.reach(source, from) : from;
+        long oldest = stale > 0 && !restarted && !adopted
+                ? history.reach(source, from)
+                : hole != null && stale == 0 ? hole.from : from;
         LiveTags.Placing tags = window.placeTags(source, restarted, paused, oldest, from + ready.size(), nowMs);
         ready = ready.stream()
                 .map(one -> tags.isLost(one.number()) ? new Ready(one.number(), one.segment(), null) : one)
                 .toList();
+        if (hole != null && !ready.isEmpty()) {
+            window.landAt(hole.listedAs);
+            track.leaveRoom((int) (from - oldest));
+        }
         List<Taken> taken = track.take(ready, restarted, null);
-        if (next < 0 && !restarted && !taken.isEmpty() && oldest < taken.getFirst().number) {
-            taken = history.begin(source, oldest, taken);
-        } else if (adopted && !restarted && !history.owes()) {
+        if (adopted && !restarted && !history.owes()) {
             history.inherit(next, taken);
+        }
+        if (!taken.isEmpty() && oldest < taken.getFirst().number && (hole != null || (next < 0 && !restarted))) {
+            taken = history.begin(source, oldest, taken, hole == null ? null : hole.listedAs - oldest);
         }
         boolean hasNews = !ready.isEmpty() || window.hasUnshown();
         next = ready.isEmpty() ? next : ready.getLast().number() + 1;
@@ -431,6 +457,7 @@ final class LivePlaylist {
             synchronized (window) {
                 seam = window.update(
                         source, tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));
+                window.onTaken(from);
                 cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
                 edgeNote = taken.isEmpty()
                         ? edgeNote
@@ -451,6 +478,7 @@ final class LivePlaylist {
         behindSinceMs = Long.MAX_VALUE;
         restartSeenMs = restarted || (!ready.isEmpty() && !seeksOldRun(nowMs)) ? Long.MAX_VALUE : restartSeenMs;
         adopted &= ready.isEmpty();
+        leap = ready.isEmpty() ? leap : null;
         moved &= ready.isEmpty();
         paused &= ready.isEmpty();
         shown = true;
@@ -485,8 +513,23 @@ final class LivePlaylist {
         return restarted || next >= 0 ? mostMs : LiveBacklog.MOST_AT_START_MS;
     }
 
+    /** Players that are watching go on at the newest segment, unless there will be no more. What they pass over is read later. */
+    private Hole hole(Leap after, Playlist source, boolean restarted) {
+        long from = !restarted
+                ? Math.max(first, next)
+                : after.isWindowLost() ? first : firstMissed(after.hiddenMs() + segmentMs - 1);
+        long until = ended ? from : Math.max(from, first + listed.size() - 1);
+        long reach = until > from ? Math.max(from, history.reach(source, until)) : from;
+        if (!restarted) {
+            return new Hole(from, reach > from ? from : until, window.nextAdopted());
+        }
+        long alike = after.land(window.nextAdopted(), reach);
+        from = Math.clamp(alike, reach > from ? reach : first, first + listed.size());
+        return new Hole(from, ended ? from : Math.max(from, until), window.nextAdopted() + Math.max(0, from - alike));
+    }
+
     /** Another publisher's players have seen this encoder's older segments, as pictures of their own. */
-    private long firstMissed() {
+    private long firstMissed(long missedMs) {
         int at = listed.size() - 1;
         for (long leftMs = missedMs - listed.get(at).durationMs();
                 at > 0 && leftMs >= listed.get(at - 1).durationMs(); ) {
@@ -502,7 +545,7 @@ final class LivePlaylist {
             return hasSegments() || next >= 0 ? Course.BEHIND : Course.CONTINUES;
         }
         if (adopted) {
-            return leaps ? Course.RESTARTED : findAdopted(nowMs);
+            return findAdopted(nowMs);
         }
         if (next < 0 || first == next) {
             return Course.CONTINUES;
@@ -606,7 +649,7 @@ final class LivePlaylist {
 
     /** A file on this machine goes back only if it was another publisher's source too, which was ahead. */
     private boolean isOldCopy(long nowMs) {
-        if (listed.isEmpty() || (adopted && leaps) || nowMs - (long) MOST_LAG * segmentMs >= behindSinceMs) {
+        if (listed.isEmpty() || nowMs - (long) MOST_LAG * segmentMs >= behindSinceMs) {
             return false;
         }
         LivePast.Had end = past.findEnd(first, listed, first == next);

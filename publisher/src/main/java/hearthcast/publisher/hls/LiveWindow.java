@@ -6,6 +6,7 @@ import hearthcast.client.hls.Skipped;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.client.hls.Uris;
 import hearthcast.publisher.hls.LiveHistory.Promises;
+import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveDates;
 import hearthcast.publisher.live.LiveFiles;
@@ -122,6 +123,25 @@ final class LiveWindow {
                     && lines.stream().noneMatch(line -> line.tag().equals("EXT-X-GAP"));
         }
 
+        Entry after(Leap leap) {
+            return new Entry(
+                    sequence + leap.numbers(),
+                    sourceSequence,
+                    discontinuities + leap.breaks(),
+                    discontinuous,
+                    state,
+                    mapKeys,
+                    lines,
+                    uri,
+                    segment,
+                    date);
+        }
+
+        Entry asSeam() {
+            return new Entry(
+                    sequence, sourceSequence, discontinuities, true, state, mapKeys, lines, uri, segment, date);
+        }
+
         Entry withLines(List<PlaylistLine> others) {
             return with(others, uri);
         }
@@ -175,6 +195,10 @@ final class LiveWindow {
     /** The one that the next run takes. */
     private @Nullable Leap leap;
 
+    /** The players' number for the first segment of that run. */
+    private long landing;
+
+    private final Sequel sequel = new Sequel();
     private boolean hasTaken;
     private boolean hasLeapt;
     /** Where the newest segment ends, if a publisher has dated it. */
@@ -230,7 +254,7 @@ final class LiveWindow {
             if (entry.uri.placed != null && entry.sequence > promises.last()) {
                 after = entry.uri.placed.first();
                 afterSequence = entry.sequence;
-            } else if (promises.cover(entry.sequence)) {
+            } else if (promises.cover(entry.sequence) && entry.isPromise()) {
                 int at = after == null || after.track() < TrackLayout.FIRST_MEDIA_TRACK
                         ? -1
                         : after.sequence() - (int) (afterSequence - entry.sequence);
@@ -352,8 +376,6 @@ final class LiveWindow {
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
 
-        boolean isShortened = carried.size() + run.size() < until - first;
-        var _ = isShortened ? title.shortened.add(source.path()) : title.shortened.remove(source.path());
         return reading.seam;
     }
 
@@ -379,6 +401,24 @@ final class LiveWindow {
                         new Segment(null, 0, 1, true),
                         null))
                 .toList();
+    }
+
+    /** The players' number after those that were adopted. */
+    long nextAdopted() {
+        return carried.isEmpty() ? 0 : carried.getLast().sequence + 1;
+    }
+
+    /** The run that follows a leap is to begin at this number of the players'. */
+    void landAt(long sequence) {
+        landing = sequence;
+    }
+
+    /** The encoder's segment of this number was the first that the last update took at the edge. */
+    void onTaken(long number) {
+        Entry entry = inRun(number);
+        if (entry != null) {
+            sequel.onTaken(entry.sequence);
+        }
     }
 
     /** How many players have had, at the newest segment. */
@@ -416,7 +456,8 @@ final class LiveWindow {
     }
 
     /** Starts from the text that another publisher gave players, whose files have been adopted, and returns its segments. */
-    List<LivePast.Had> adopt(String path, String text, @Nullable Leap ahead) {
+    List<LivePast.Had> adopt(String path, String text, Adoption from) {
+        Leap ahead = from.leap();
         Playlist published = PublishedNames.read(path, text);
         long number = published.number("EXT-X-MEDIA-SEQUENCE");
         Map<Integer, Listed> placedTags = new HashMap<>();
@@ -434,7 +475,12 @@ final class LiveWindow {
         Reading reading =
                 new Reading(published, new LiveTags.Placing(placedTags, Map.of()), segments, null, false, null);
         published.items().forEach(reading::add);
-        carried = reading.entries;
+        carried = ahead == null
+                ? reading.entries
+                : reading.entries.stream().map(entry -> entry.after(ahead)).toList();
+        if (!carried.isEmpty()) {
+            sequel.adopt(path, from.index(), carried.getFirst().sequence, ahead);
+        }
         asWritten = reading.all;
         length = carried.size();
         Skipped had = new Skipped();
@@ -448,9 +494,10 @@ final class LiveWindow {
         shownPromises = promises;
         spliced = !carried.isEmpty();
         leap = ahead;
+        hasLeapt = ahead != null;
         targetDurationS = published.number("EXT-X-TARGETDURATION");
         return carried.stream()
-                .map(entry -> new LivePast.Had(entry.sequence, entry.segment.reference(), entry.uri.placed, true))
+                .map(entry -> new LivePast.Had(entry.sourceSequence, entry.segment.reference(), entry.uri.placed, true))
                 .toList();
     }
 
@@ -459,29 +506,43 @@ final class LiveWindow {
      *
      * @param segmentMs for the target duration of a playlist that the encoder has not written yet
      */
-    synchronized String render(boolean ended, int segmentMs) {
+    synchronized String render(String path, boolean ended, int segmentMs) {
         if (ended && showsPromises()) {
             promises = Promises.NONE;
             settle();
             spliced = true;
         }
-        List<Listed> listed = spliced ? splice() : asWritten;
-        IntSummaryStatistics durations = Stream.concat(carried.stream(), run.stream())
-                .mapToInt(entry -> entry.segment.durationMs())
-                .summaryStatistics();
-        StringBuilder text = new StringBuilder();
+        List<Entry> entries = Stream.concat(carried.stream(), run.stream()).toList();
+        List<Listed> listed = spliced ? splice(entries) : asWritten;
+        IntSummaryStatistics durations =
+                entries.stream().mapToInt(entry -> entry.segment.durationMs()).summaryStatistics();
         for (Listed one : listed) {
             if (one.placed != null) {
                 title.files.list(one.placed, durations.getSum() + Math.max(0, durations.getMax()));
             }
+        }
+        String end = ended ? "#EXT-X-ENDLIST\n" : "";
+        if (!entries.isEmpty()) {
+            sequel.note(title.notes, path, entries.getFirst().sequence, end, from -> {
+                List<Entry> rest = without(entries, (int) (from - entries.getFirst().sequence));
+                rest.set(0, rest.getFirst().asSeam());
+                return text(splice(rest));
+            });
+        }
+        return (listed.isEmpty()
+                        ? "#EXTM3U\n#EXT-X-TARGETDURATION:%d\n".formatted(Math.ceilDiv(segmentMs, 1000))
+                        : text(listed))
+                + end;
+    }
+
+    private static String text(List<Listed> listed) {
+        StringBuilder text = new StringBuilder();
+        for (Listed one : listed) {
             if (!one.line.tag().equals("EXT-X-ENDLIST")) {
                 text.append(one.line.text()).append('\n');
             }
         }
-        if (listed.isEmpty()) {
-            text.append("#EXTM3U\n#EXT-X-TARGETDURATION:%d\n".formatted(Math.ceilDiv(segmentMs, 1000)));
-        }
-        return ended ? text + "#EXT-X-ENDLIST\n" : text.toString();
+        return text.toString();
     }
 
     private @Nullable Entry newestEntry() {
@@ -524,9 +585,7 @@ final class LiveWindow {
         return at >= 0 && at < run.size() ? run.get((int) at) : null;
     }
 
-    private List<Listed> splice() {
-        List<Entry> entries = new ArrayList<>(carried);
-        entries.addAll(run);
+    private List<Listed> splice(List<Entry> entries) {
         Entry first = entries.getFirst();
         List<Listed> out = new ArrayList<>(List.of(made("#EXTM3U")));
         asWritten.stream().filter(one -> one.line.isHeader()).forEach(out::add);
@@ -628,7 +687,7 @@ final class LiveWindow {
         private long sourceDiscontinuities;
         private boolean hasSkipped;
 
-        /** Whether the run starts afresh, after a leap or as the other playlists number it, and not spliced onto the last. */
+        /** Whether the run starts afresh, after a lost window or as the other playlists number it, and not spliced onto the last. */
         private boolean jumps;
 
         private long sourceSequence;
@@ -750,13 +809,10 @@ final class LiveWindow {
                 }
             }
             if (last != null && restarted && leap != null) {
-                Leap.Landing landing = leap.land(last.sequence, last.discontinuities, sourceSequence);
-                jumps = true;
-                hasLeapt = true;
-                sequence = landing.sequence();
-                count = landing.discontinuities();
-            }
-            if (last != null && restarted && !jumps) {
+                jumps = leap.isWindowLost();
+                fillers = fillersAfter(last, landing);
+                sequence += fillers.size();
+            } else if (last != null && restarted && !jumps) {
                 boolean hasGoneBack = hasTaken
                         && sourceSequence > 1
                         && source.number("EXT-X-MEDIA-SEQUENCE")
@@ -777,7 +833,7 @@ final class LiveWindow {
                     List.copyOf(state.values()),
                     mapKeys,
                     List.of(),
-                    uriOf(item),
+                    uriOf(item, sequence),
                     item.segment(),
                     date(item, count));
             restarted = false;
@@ -785,7 +841,7 @@ final class LiveWindow {
         }
 
         /** One without content must not lead to another's, for not every player heeds a gap. */
-        private Listed uriOf(Item item) {
+        private Listed uriOf(Item item, long sequence) {
             Placed placed = fresh.get(sourceSequence);
             Reference file = item.reference();
             String prefix = prefixes.remove(sourceSequence);
@@ -801,7 +857,7 @@ final class LiveWindow {
             return placed == null
                             && file != null
                             && file.isWhole()
-                            && !promises.cover(sourceSequence)
+                            && !promises.cover(sequence)
                             && title.files.has(file.path())
                     ? new Listed(Listed.withVersion(item.line(), LiveFiles.NO_VERSION), null)
                     : Listed.of(item.line(), placed);

@@ -14,6 +14,15 @@ public final class LiveBacklog {
     /** Nor does an outage that players may sit out. */
     public static final long MOST_MS = 600_000;
 
+    /** The rest is read in turns. A new segment waits for the one under way, which ends after so many bytes or files. */
+    public static final int TURN_BYTES = 256 << 10;
+
+    public static final int LOCAL_TURN = 64;
+    public static final int FETCHED_TURN = 2;
+
+    /** A source that fails is asked again later, and the segment is given up after so many tries while the source was up. */
+    public static final int TRIES = 3;
+
     private LiveBacklog() {}
 
     /** How many of the first of these are left out. */

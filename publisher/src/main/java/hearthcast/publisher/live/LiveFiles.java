@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,14 +171,18 @@ public final class LiveFiles {
 
     private final Map<Object, Integer> owed = new HashMap<>();
     private final List<EditionPart> unsent = new ArrayList<>();
+    /** The keys of earlier editions' segments that no origin in reach had. */
+    private final Set<Long> lost = new HashSet<>();
+
     private long snapshots;
     private boolean knowsStock = true;
 
     /** Takes on the files of another publisher's index, which stay for {@code playlistMs} unless they are listed. */
     public synchronized void adopt(TitleIndex index, long playlistMs) {
         Optional.ofNullable(index.notes().get(SPENT_NOTE)).ifPresent(spent::adopt);
-        knowsStock = index.promising().isEmpty();
-        Map<List<Integer>, Placed> bySegment = new HashMap<>();
+        knowsStock = index.promising().isEmpty()
+                && index.notes().keySet().stream().noneMatch(note -> note.startsWith(LiveTitle.OWED_NOTE));
+        Map<Long, Placed> bySegment = new HashMap<>();
         index.files().forEach((name, pieces) -> {
             int version = versionOf(name);
             newestVersions.merge(pathOf(name), version, Math::max);
@@ -187,9 +192,7 @@ public final class LiveFiles {
                 var before = ofName.lastEntry();
                 boolean isRest = before != null && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
                 long offset = isRest ? before.getKey() : Math.max(0, piece.offset());
-                Placed placed = isRest
-                        ? before.getValue()
-                        : bySegment.computeIfAbsent(List.of(piece.track(), piece.sequence()), _ -> new Placed());
+                Placed placed = isRest ? before.getValue() : bySegment.computeIfAbsent(piece.key(0), _ -> new Placed());
                 if (placed.pieces.isEmpty() || piece.offset() - offset == placed.size()) {
                     placed.pieces.add(piece.shifted(-offset));
                 }
@@ -234,13 +237,85 @@ public final class LiveFiles {
         return newestVersions.containsKey(path);
     }
 
+    /** Whether a further content under this name would get a version. */
+    public synchronized boolean hasHad(String path) {
+        return has(path) || spent.freeVersion(path) > 0;
+    }
+
+    /** Leaves so many sequences free on a track, for {@link #placeEarlier}. It cannot once it has sent any. */
+    synchronized boolean leaveFree(int track, int count) {
+        boolean isUnsent = !firstSent.containsKey(track);
+        nextSequence[track] += isUnsent ? count : 0;
+        return isUnsent;
+    }
+
+    /** Those that hold some of its segments, but for its own. */
+    public synchronized List<Integer> earlierEditions() {
+        return inherited().map(Piece::edition).distinct().toList();
+    }
+
+    /** Takes note of which of those segments are not among these, and tells whether there are any. */
+    public synchronized boolean findLost(Set<Long> held) {
+        lost.clear();
+        inherited()
+                .map(piece -> piece.key(0))
+                .filter(key -> !held.contains(key))
+                .forEach(lost::add);
+        return !lost.isEmpty();
+    }
+
+    /** Whether players are offered some lost content under this name. */
+    public synchronized boolean isLost(Reference file) {
+        return versionsOf(file).anyMatch(placed -> placed.expiresMs == LISTED && isLost(placed));
+    }
+
+    /** Sends again whichever lost pieces of that name have these bytes. */
+    public synchronized void mend(Reference file, byte[] content) {
+        versionsOf(file)
+                .forEach(placed -> placed.pieces.replaceAll(piece -> {
+                    if (!isLost(piece) || piece.offset() < 0 || piece.end() > content.length) {
+                        return piece;
+                    }
+                    byte[] bytes = Arrays.copyOfRange(content, (int) piece.offset(), (int) piece.end());
+                    if (piece.checksum() == Piece.UNCHECKED || !piece.matches(bytes)) {
+                        return piece;
+                    }
+                    return piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
+                                    && piece.track() != TrackLayout.KEY_TRACK
+                                    && useEarlier(piece.track(), piece.sequence())
+                            ? send(piece.track(), piece.sequence(), piece.offset(), bytes)
+                            : send(
+                                    piece.track() == TrackLayout.KEY_TRACK ? piece.track() : TrackLayout.ASSET_TRACK,
+                                    piece.offset(),
+                                    bytes);
+                }));
+    }
+
+    private Stream<Placed> versionsOf(Reference file) {
+        return IntStream.rangeClosed(0, newestVersions.getOrDefault(file.path(), 0))
+                .mapToObj(version -> find(versioned(file.path(), version), file.offset()))
+                .filter(Objects::nonNull);
+    }
+
+    private Stream<Piece> inherited() {
+        return placed().flatMap(placed -> placed.pieces.stream()).filter(piece -> piece.edition() != Piece.OWN);
+    }
+
+    private boolean isLost(Placed placed) {
+        return !lost.isEmpty() && placed.pieces.stream().anyMatch(this::isLost);
+    }
+
+    private boolean isLost(Piece piece) {
+        return piece.edition() != Piece.OWN && lost.contains(piece.key(0));
+    }
+
     /** By the index's name. */
     public synchronized @Nullable Placed find(String name, long offset) {
         return named.getOrDefault(name, new TreeMap<>()).get(offset);
     }
 
     /** The place that these bytes have under this name's newest version, if they have one. */
-    synchronized @Nullable Placed known(Reference reference, byte[] content) {
+    public synchronized @Nullable Placed known(Reference reference, byte[] content) {
         Placed placed =
                 find(versioned(reference.path(), newestVersions.getOrDefault(reference.path(), 0)), reference.offset());
         return placed != null && placed.is(content) ? placed : null;
@@ -536,7 +611,7 @@ public final class LiveFiles {
         } else if (placed.expiresMs == LISTED) {
             placed.expiresMs = nowMs + placed.keepMs;
         }
-        return nowMs > placed.expiresMs;
+        return nowMs > placed.expiresMs || (placed.expiresMs != LISTED && isLost(placed));
     }
 
     private Placed register(Reference reference, Placed placed, byte[] content) {

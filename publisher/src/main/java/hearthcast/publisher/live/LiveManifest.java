@@ -1,9 +1,11 @@
 package hearthcast.publisher.live;
 
 import hearthcast.client.hls.TitleIndex;
+import hearthcast.publisher.read.Reference;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One top manifest of a live title, with all that it leads to. For one thread at a time. */
@@ -58,6 +60,9 @@ public interface LiveManifest {
 
     /** The longest that a segment lasts. */
     int segmentMs();
+
+    /** The files that it lists now, oldest first. */
+    Stream<Reference> files();
 
     /** Those that the packager lists now. */
     List<LiveTrack> tracks();

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -28,11 +27,8 @@ import org.jspecify.annotations.Nullable;
  * each ladder keeps the difference between its sequence numbers and the encoder's, and a rung that starts takes it up.
  */
 public final class LiveTitle {
-    /** In the indexes of a programme that has leapt. */
-    public static final String LEAP_NOTE = "leapt";
-
-    /** Where an MPD's first publisher began on its timeline, for as long as its window reaches further back. */
-    public static final String LATE_NOTE = "began at";
+    /** Before an MPD's path: the stretch of its timeline that has yet to be read. */
+    public static final String OWED_NOTE = "owed ";
 
     /** The most fillers that coming back into step with other rungs is worth. */
     static final int MOST_FILLERS = 1024;
@@ -60,9 +56,6 @@ public final class LiveTitle {
 
     /** What the manifests that were last rendered leave for a successor. */
     public final Map<String, String> notes = new ConcurrentHashMap<>();
-
-    /** The paths of the playlists that players get fewer segments of than the encoder has listed. */
-    public final Set<String> shortened = ConcurrentHashMap.newKeySet();
 
     /** Set as each further segment is read, which may be long before the rest of its batch is, and it is taken. */
     public final AtomicBoolean hasReadOn = new AtomicBoolean();

@@ -365,6 +365,13 @@ public final class LiveTrack {
         return taken;
     }
 
+    /** Before it takes any: so many come between another publisher's last segment and its first. */
+    public void leaveRoom(int count) {
+        if (track != Track.NONE && title.files.leaveFree(track, count)) {
+            sequence += count;
+        }
+    }
+
     private boolean canReach(Step step) {
         int next = title.files.nextSequence(track);
         return next == 0 || (step.sequence >= next && step.sequence - next <= LiveTitle.MOST_FILLERS);

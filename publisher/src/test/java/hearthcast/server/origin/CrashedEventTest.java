@@ -49,7 +49,7 @@ class CrashedEventTest {
                     "it goes on",
                     () -> poll(channel) == State.PUBLISHING
                             && destination.catalogue().currentNow("tv").id() != first);
-            assertThat(index(destination).playlists().get("v.m3u8")).doesNotContain("\n0.ts");
+            assertThat(index(destination).playlists().get("v.m3u8")).contains("MEDIA-SEQUENCE:1000", "\n0.ts");
 
             append("#EXT-X-ENDLIST\n");
             eventually("it has ended", () -> poll(channel) == State.ENDED);
