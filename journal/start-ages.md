@@ -41,3 +41,18 @@ The estimate had been 4.7 GB more, and it is 4.0. Those accounts have no older m
 **The cost.** A quiet group of 0.6.0 kept up to 64 starts for months, and eight for good. It now keeps a week's, and three for good.
 
 **Left.** A start that is silent for seven days, behind three that are not, is forgotten. So is a lower ordinary one that was never heard. Some such limit must remain, since a restart looks like a silent clone.
+
+## Clones
+
+A clone that stood back lent again after an hour, with a later start, and both then lent until the other was told in turn. `StandingBackTest` saw that in its 56th minute.
+
+The ledger's answer to a recall now has the account's count of receipts. A box that stands back asks every five minutes, and lends again after twelve answers in a row with no change.
+I first meant to time that hour. But after an outage of the ledger its answer can come before the twin's backlog, and the twin would seem to have been quiet throughout.
+
+The count is a group at the end of the message, which is left out for a box of 0.6.0, whose request is too short to pay for it.
+
+A second hole showed in reading: a clone that a scheduler had once turned away made blind starts for good, and so was never told of its twin if it moved to another scheduler.
+It now makes an ordinary start after its first credit. Ending every such start at once failed `CreditTest`, where a box whose own receipts had expired lost more. That one, and one with an unreadable file, stay apart.
+
+**Left.** All clones lend until each has been credited, and again after one restarts, or after an hour in which the lender earned nothing. Until then each sees just what a lone box sees.
+To close that, a box would need the ledger's leave to lend, and an outage of the ledger would stop playback from peers. Each clone has its own uplink, so none is overbooked.

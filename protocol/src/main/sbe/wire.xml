@@ -408,5 +408,8 @@
   <sbe:message name="Recalled" id="34" description="Sent after commit, so it covers every receipt settled before the Recall.">
     <field name="batch" id="1" type="int64"/>
     <field name="term" id="2" type="int64" description="0 if the box has no credit."/>
+    <group name="earned" id="3" description="One row. The message ends before this group if the Recall has left no room for it, or the ledger is of 0.6.0.">
+      <field name="receipts" id="4" type="int64" description="All that the box's id has been credited."/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

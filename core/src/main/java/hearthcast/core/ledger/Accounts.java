@@ -84,7 +84,7 @@ public sealed class Accounts permits OldAccounts {
         }
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
-        byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
+        byte[] result = new byte[entry.claims + 2 * entry.recalls * Long.BYTES];
         // Apart from crediting, so that the copies' cache misses overlap.
         for (int run = 0; run < entry.runs; run++) {
             beforeChange(slots[run]);
@@ -97,9 +97,12 @@ public sealed class Accounts permits OldAccounts {
                 }
             }
         }
-        ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
+        ByteBuffer answers = ByteBuffer.wrap(result).position(entry.claims);
         for (int recall = 0; recall < entry.recalls; recall++) {
-            highestTerms.putLong(termToOutrank(entry.recalled[recall]));
+            answers.putLong(termToOutrank(entry.recalled[recall]));
+        }
+        for (int recall = 0; recall < entry.recalls; recall++) {
+            answers.putLong(balance(entry.recalled[recall]).receipts());
         }
         if (!reconciler.recallsRestore()) {
             doubt = Doubt.none();

@@ -132,13 +132,13 @@ public final class Front implements Node {
 
     /** Goes through the log like a batch, so that a deposed leader cannot answer from stale accounts. */
     private void onRecall(int length, long from) {
-        if (length < Submitter.RECALL_BYTES || !readRecall()) {
+        if (length < Submitter.LEAST_RECALL_BYTES || !readRecall()) {
             counters.increment(FrontCounter.MALFORMED);
             return;
         }
         Waiting.Batch request = arrived(from, recall.batch(), 0);
         if (admit(request)) {
-            gathering.recalls.add(request);
+            gathering.recalls.add(new Waiting.Recall(request, length >= Submitter.RECALL_BYTES));
             entry.recall(request.box());
         }
     }
@@ -286,7 +286,7 @@ public final class Front implements Node {
             public void onFailed() {
                 uncommittedEntries--;
                 waiting.batches.forEach(batch -> turnAway(batch, FrontCounter.UNCOMMITTED));
-                waiting.recalls.forEach(request -> turnAway(request, FrontCounter.UNCOMMITTED));
+                waiting.recalls.forEach(asked -> turnAway(asked.request(), FrontCounter.UNCOMMITTED));
             }
         });
     }
@@ -329,12 +329,21 @@ public final class Front implements Node {
             }
         }
         ByteBuffer highestTerms = ByteBuffer.wrap(result).position(claim);
-        for (Waiting.Batch request : waiting.recalls) {
+        // Empty if it was relayed to a leader of 0.6.0.
+        ByteBuffer counts = ByteBuffer.wrap(result).position(claim + waiting.recalls.size() * Long.BYTES);
+        for (Waiting.Recall asked : waiting.recalls) {
+            Waiting.Batch request = asked.request();
             long term = highestTerms.getLong();
             // A box of an earlier release counts up from any answer, so each of its starts needs another.
             outbound.begin(recalled)
                     .batch(request.id())
                     .term(TermIds.isBlind(term) ? Math.max(term, TermIds.blindAt(env.wallMs())) : term);
+            if (counts.hasRemaining()) {
+                long receipts = counts.getLong();
+                if (asked.hasRoomForCount()) {
+                    recalled.earnedCount(1).next().receipts(receipts);
+                }
+            }
             if (mac.useHomeKey(keyring, request.epoch(), request.box())) {
                 answer(request, recalled);
                 counters.increment(FrontCounter.RECALLED);

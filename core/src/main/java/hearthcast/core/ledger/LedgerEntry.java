@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
  * changes nothing, and asks for the box's highest term. An entry's result is an outcome byte for each claim, then that
- * term for each recall.
+ * term for each recall, then each one's count of receipts.
  */
 public final class LedgerEntry {
     /** That of all but ticks, so that a replica of 0.6.0 can share the log until the first. */

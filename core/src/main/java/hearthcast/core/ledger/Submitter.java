@@ -20,7 +20,12 @@ public final class Submitter {
             / SubmitEncoder.ReceiptsEncoder.sbeBlockLength();
 
     /** As large as its answer, so that a forged source address amplifies nothing. */
-    static final int RECALL_BYTES = Outbound.OVERHEAD_BYTES + RecalledEncoder.BLOCK_LENGTH;
+    static final int LEAST_RECALL_BYTES = Outbound.OVERHEAD_BYTES + RecalledEncoder.BLOCK_LENGTH;
+
+    /** Leaves room for the count of receipts, as boxes of 0.6.0 do not. */
+    static final int RECALL_BYTES = LEAST_RECALL_BYTES
+            + RecalledEncoder.EarnedEncoder.sbeHeaderSize()
+            + RecalledEncoder.EarnedEncoder.sbeBlockLength();
 
     private final Outbound outbound = new Outbound();
     private final SubmitEncoder submit = new SubmitEncoder();

@@ -21,7 +21,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each proved lease is paid once, whichever copy of a box's disk sends it. */
 class ClonesTest {
@@ -151,7 +150,7 @@ class ClonesTest {
         assertThat(box.outbox.standsBack()).isTrue();
         assertThat(later.outbox.standsBack()).isFalse();
 
-        world.run(Outbox.STAND_BACK_US);
+        world.run(TwinWatch.QUIET_US);
         assertThat(box.outbox.terms().isOutranked()).isTrue();
         earn(box, begin(world, box), 0);
         assertThat(box.outbox.standsBack()).isFalse();
@@ -267,17 +266,6 @@ class ClonesTest {
         assertThat(account.starts[0]).hasSize(1 + Retention.ByCount.KEPT_OF_CLONES * wordsEach);
         assertThat(OpenStarts.remember(account, 0, 80_000, 0, 0, Receipt.OF_RUN, later))
                 .isEqualTo(Outcome.TOO_OLD);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "until both are credited, each clone sees just what a lone box sees",
-            withExceptions = AssertionError.class)
-    void ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends() {
-        Box other = box.cloneAt(20);
-        world.run(12 * SECOND);
-
-        assertThat(box.outbox.standsBack() || other.outbox.standsBack()).isTrue();
     }
 
     /** Empty, and aware that it should not be. */

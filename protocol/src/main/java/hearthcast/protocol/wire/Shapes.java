@@ -78,6 +78,8 @@ final class Shapes {
                 group(sealed, at, PublishedDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
             case HeraldDecoder.TEMPLATE_ID -> group(sealed, at, HeraldDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
             case SettledDecoder.TEMPLATE_ID -> hasVerdicts(sealed, at);
+            case RecalledDecoder.TEMPLATE_ID ->
+                at == sealed.capacity() || group(sealed, at, RecalledDecoder.EarnedDecoder.sbeBlockLength()) != BROKEN;
             default -> true;
         };
     }
