@@ -353,7 +353,7 @@ public final class Outbox {
 
     private void scheduleNextBatch() {
         if (backlog.size() > 0) {
-            long readyUs = Math.min(backlog.oldestSinceUs() + holdUs(), backlog.fullBatchAtUs());
+            long readyUs = Math.min(backlog.dueAtUs(holdUs()), backlog.fullBatchAtUs());
             long gapUs = env.random().nextLong(BATCH_GAP_US / 2, BATCH_GAP_US + 1);
             submission.startBy(Math.max(readyUs, env.nowUs() + gapUs));
         }
