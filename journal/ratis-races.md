@@ -20,10 +20,10 @@ An election's thread checks that it is still a candidate, raises the term, votes
 | An ended election raises the term late, just as a later one has counted its votes | **The replica leads in a term that it never stood in.** |
 
 The last needs one thread to stand still for an election timeout, and to wake between two steps of another. That was not reproduced: nothing can be hooked in between.
-The call that ends an election waits for its thread, and holds one of our two locks meanwhile. So a candidate now asks for no vote until it has had both.
+The call that ends an election waits for its thread. So a candidate now asks for no vote while such a call is in progress.
 
-My first idea was to take the adapter's lock around each call. That would deadlock, since the call waits for the thread that needs it. The wait for our locks is 100 ms
-and not the usual 3 s for a like reason: the call may be waiting for the very election that asks.
+My first idea was to take the adapter's lock around each call. That would deadlock, since the call waits for the thread that needs it. My second was to wait 100 ms for the two locks that our calls hold.
+But a rival's trial vote holds one too, and on a starved machine for longer than that, which would spoil sound elections.
 
 ## A log that never closes
 

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -51,9 +52,6 @@ final class RatisSession {
     /** A candidate asks for votes far more often. If it cannot store its own, Ratis ends its elections and tells nobody. */
     private static final Duration MUTE = Duration.ofSeconds(15);
 
-    /** Enough for a rival's trial vote to be answered, and a quarter of the least election timeout. */
-    private static final int BRIEF_CALL_MS = 100;
-
     private static final int PURGE_STEPS = 64;
     private static final Duration CLOSING = Duration.ofSeconds(30);
 
@@ -74,6 +72,7 @@ final class RatisSession {
     /** A beat in a new term waits for the disk, and more must not pile up behind it. */
     private final ReentrantLock beats = new ReentrantLock();
 
+    private final AtomicInteger electionEnders = new AtomicInteger();
     private final LogHold hold = new LogHold();
     private final Stall stall = new Stall(Stall.STORING);
     private final Stall commits = new Stall(Stall.COMMITTING);
@@ -330,19 +329,16 @@ final class RatisSession {
             throw new IOException("standing aside");
         }
         checkFloor(request);
-        // Ratis 3.3.0 raises its term under the wrong lock (RATIS-2761), so an election that a peer's call has ended
-        // may yet do so.
-        // That call waits for it. A later election must win no vote meanwhile, or it could lead in a term that it never
-        // stood in.
-        for (ReentrantLock lock : List.of(peerCalls, beats)) {
-            var _ = alone(lock, BRIEF_CALL_MS, () -> true);
+        if (electionEnders.get() > 0) {
+            throw new IOException("an earlier election may not have ended");
         }
         DurableFiles.sync(dir.segments());
     }
 
     RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
         checkFloor(request);
-        RequestVoteReplyProto reply = alone(peerCalls, () -> server.requestVote(request));
+        PeerCall<RequestVoteReplyProto> vote = () -> server.requestVote(request);
+        RequestVoteReplyProto reply = alone(peerCalls, request.getPreVote() ? vote : () -> mayEndElection(vote));
         DurableFiles.sync(dir.segments());
         return reply;
     }
@@ -358,10 +354,10 @@ final class RatisSession {
         if (!request.hasPreviousLog()
                 && request.getEntriesCount()
                         == 0) { // A beat acknowledges nothing, and must not wait behind the append that it covers for.
-            return alone(beats, () -> server.appendEntries(request));
+            return alone(beats, () -> mayEndElection(() -> server.appendEntries(request)));
         }
         return alone(peerCalls, () -> {
-            AppendEntriesReplyProto reply = server.appendEntries(request);
+            AppendEntriesReplyProto reply = mayEndElection(() -> server.appendEntries(request));
             // Ratis acknowledges a resent entry that it has in memory, even if writing it failed or has not finished.
             // After a truncation that failed, the flush index is too high as well.
             if (diskFault.get() != null
@@ -442,13 +438,22 @@ final class RatisSession {
         }
     }
 
-    private <T> T alone(ReentrantLock lock, PeerCall<T> call) throws IOException {
-        return alone(lock, ReplicaConnection.TIMEOUT_MS, call);
+    /**
+     * Ratis 3.3.0 raises its term under the wrong lock (RATIS-2761), so an election that a peer's call has ended may yet do so. That
+     * call waits for it. A later election must win no vote meanwhile, or it could lead in a term that it never stood in.
+     */
+    private <T> T mayEndElection(PeerCall<T> call) throws IOException {
+        electionEnders.incrementAndGet();
+        try {
+            return call.run();
+        } finally {
+            electionEnders.decrementAndGet();
+        }
     }
 
-    private <T> T alone(ReentrantLock lock, int waitMs, PeerCall<T> call) throws IOException {
+    private <T> T alone(ReentrantLock lock, PeerCall<T> call) throws IOException {
         try {
-            if (closing || !lock.tryLock(waitMs, TimeUnit.MILLISECONDS)) {
+            if (closing || !lock.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
                 throw new IOException("busy");
             }
         } catch (InterruptedException e) {

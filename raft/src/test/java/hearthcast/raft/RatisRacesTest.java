@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -77,28 +77,33 @@ class RatisRacesTest {
                 .isFalse();
     }
 
-    /** The call that ended an election waits for that one's thread, which may still raise the term. */
+    /** The call that ended an election waits for that one's thread, which may still raise the term. A trial vote ends none. */
     @ParameterizedTest
-    @ValueSource(strings = {"peerCalls", "beats"})
-    void noVoteIsAskedForWhileAPeersCallMayBeWaitingForAnEarlierElection(String lockName) throws Exception {
+    @ValueSource(booleans = {false, true})
+    void noVoteIsAskedForWhileAPeersCallMayBeWaitingForAnEarlierElection(boolean isTrial) throws Exception {
         RatisSession session = session();
-        RequestVoteRequestProto request = vote(follower, leader, 9);
+        RequestVoteRequestProto own = vote(follower, leader, 1_001);
+        RequestVoteRequestProto rivals =
+                vote(leader, follower, 1_000).toBuilder().setPreVote(isTrial).build();
         group.stop(leader, (leader + 2) % 3);
-        ReentrantLock lock = Insides.field(session, lockName, ReentrantLock.class);
-        FutureTask<Void> standing = new FutureTask<>(() -> {
-            session.beforeStanding(request);
-            return null;
-        });
+        Await.until(group::toString, () -> !session.hasLeader());
+        FutureTask<?> call = new FutureTask<>(() -> session.onVote(rivals));
 
-        lock.lock();
-        try {
-            Thread.ofPlatform().start(standing);
-            assertThatThrownBy(standing::get).hasMessageContaining("busy");
-        } finally {
-            lock.unlock();
+        synchronized (Insides.field(session, "division", Object.class)) {
+            Thread caller = Thread.ofPlatform().start(call);
+            Await.until(
+                    () -> "the call to reach Ratis's lock",
+                    () -> caller.getState() == Thread.State.BLOCKED
+                            && Arrays.toString(caller.getStackTrace()).contains("RaftServerImpl.requestVote"));
+            if (isTrial) {
+                session.beforeStanding(own);
+            } else {
+                assertThatThrownBy(() -> session.beforeStanding(own)).hasMessageContaining("earlier election");
+            }
         }
 
-        session.beforeStanding(request);
+        call.get();
+        session.beforeStanding(own);
     }
 
     @Test
