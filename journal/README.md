@@ -114,6 +114,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Crediting exactly once with a little state per box](ledger-duplicates.md)
 - [Remembering several starts of a box](several-starts.md)
 - [Keeping a box's recent starts, and a model with restores](recent-starts.md)
+- [Forgetting a start by its age, and clones](start-ages.md)
+- [Two races in Ratis 3.3.0](ratis-races.md)
 - [2.75M receipts a second through snapshots](ledger-throughput.md)
 - [Paying each credit exactly once](payouts.md)
 - [Credit for bytes that never left the house](farming.md)

@@ -187,7 +187,7 @@ class TotalsTest {
                     int grant = grants[0]++;
                     box.outbox.mayLease(1, grant, world.nowUs + 100 * SECOND);
                     IntStream.range(0, leases)
-                            .forEach(index -> world.after(index * segmentS * SECOND + SECOND, () -> {
+                            .forEach(index -> world.after(SECOND * index * segmentS + SECOND, () -> {
                                 unpaidSinceUs.put(Run.number(grant, index), world.nowUs);
                                 prove(box.outbox, 1, grant, index);
                             }));
@@ -195,7 +195,7 @@ class TotalsTest {
             }
         }
         long longestUs = 0;
-        while (world.nowUs < (rounds + 3) * 100 * SECOND) {
+        while (world.nowUs < 100 * SECOND * (rounds + 3)) {
             world.run(SECOND / 2);
             for (Receipt paid : box.verdicts.keySet()) {
                 for (int back = paid.isTotal() ? Run.index(paid.number()) : 0; back >= 0; back--) {
