@@ -3,19 +3,30 @@ package hearthcast.suite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Decides which job starts next, and on which cores. Jobs that are held to real time get cores of their own, and the rest
- * share the others up to the load that they were measured to make. Each kind goes longest first, and takes over the
- * other's cores when that has none left. It has no clock and no processes.
+ * Decides which job starts next, and on which cores. It has no clock and no processes. Each kind goes longest first:
+ *
+ * <ul>
+ *   <li>Jobs that are held to real time get cores of their own, out of a part that is set aside while any waits.
+ *   <li>Jobs that only compute take what is left idle on any core, at a priority that yields to everything at once.
+ *   <li>The rest share the other cores. One more starts whenever those have room, since how much a job needs varies too much to predict.
+ * </ul>
  */
 final class Dispatcher {
-    /** Each seat has a share of the loopback ports, and this many leaves each 384. */
-    static final int SEATS = 32;
+    /** Each seat has a share of the loopback ports, and this many leaves each 307. */
+    static final int SEATS = 40;
+
+    /** In cores. A starting JVM takes two or three, so less would start jobs into a queue. */
+    private static final double ROOM = 1.5;
+
+    /** A job that mostly waits still makes bursts. */
+    private static final double MOST_JOBS_PER_CORE = 1.5;
 
     /** @param seat counts from 1 */
-    record Start(Job job, int seat, List<Integer> cores) {}
+    record Start(Job job, int seat, List<Integer> cores, boolean yields) {}
 
     private final List<Integer> all;
     private final List<Integer> setAside;
@@ -32,15 +43,30 @@ final class Dispatcher {
         this.setAside = all.subList(0, canPin ? fairShare(jobs) : 0);
     }
 
-    /** The jobs to start now. */
-    List<Start> poll() {
+    /**
+     * The jobs to start now.
+     *
+     * @param idleShare of each core since the last call, in which yielding jobs count as idle
+     */
+    List<Start> poll(IntToDoubleFunction idleShare) {
         List<Start> starts = new ArrayList<>();
+        double takenRoom = 0;
         for (var jobs = waiting.iterator(); jobs.hasNext() && running.size() < SEATS; ) {
             Job job = jobs.next();
-            List<Integer> cores = job.ownCores() > 0 ? ownCores(job) : sharedCores();
+            // Where nothing is set aside nothing is left idle, and a job that yields would outwait its timeout.
+            boolean yields = job.lane().onlyComputes() && !setAside.isEmpty();
+            List<Integer> cores;
+            if (job.ownCores() > 0) {
+                cores = ownCores(job);
+            } else if (yields) {
+                cores = running.stream().filter(Start::yields).count() < mostYielding() ? all : List.of();
+            } else {
+                cores = sharedCores(idleShare, takenRoom);
+                takenRoom += cores.isEmpty() ? 0 : ROOM;
+            }
             if (!cores.isEmpty()) {
                 jobs.remove();
-                running.add(new Start(job, freeSeat(), cores));
+                running.add(new Start(job, freeSeat(), cores, yields));
                 starts.add(running.getLast());
             }
         }
@@ -55,32 +81,37 @@ final class Dispatcher {
         return waiting.isEmpty() && running.isEmpty();
     }
 
+    /** Tests that are held to real time were seen to leave over half of their cores idle. */
+    private int mostYielding() {
+        return Math.ceilDiv(setAside.size(), 2);
+    }
+
     private List<Integer> ownCores(Job job) {
-        List<Integer> free = new ArrayList<>(isWaiting(false) ? setAside : all);
-        running.forEach(start -> free.removeAll(start.cores()));
+        boolean doOthersWait = waiting.stream().anyMatch(other -> other.ownCores() == 0);
+        List<Integer> free = new ArrayList<>(doOthersWait ? setAside : all);
+        running.stream().filter(start -> !start.yields()).forEach(start -> free.removeAll(start.cores()));
         int needed = canPin ? Math.min(job.ownCores(), all.size()) : all.size();
         return free.size() < needed ? List.of() : List.copyOf(free.subList(0, needed));
     }
 
-    private List<Integer> sharedCores() {
+    private List<Integer> sharedCores(IntToDoubleFunction idleShare, double takenRoom) {
         List<Integer> shared = new ArrayList<>(all);
-        if (isWaiting(true)) {
+        if (waiting.stream().anyMatch(job -> job.ownCores() > 0)) {
             shared.removeAll(setAside);
         }
-        double load = 0;
+        int sharers = 0;
         for (Start start : running) {
             if (start.job().ownCores() > 0) {
                 shared.removeAll(start.cores());
-            } else {
-                load += start.job().load();
+            } else if (!start.yields()) {
+                sharers++;
             }
         }
-        // One job may pass the limit, or light ones would keep a heavy one waiting to the end.
-        return load < shared.size() ? shared : List.of();
-    }
-
-    private boolean isWaiting(boolean forOwnCores) {
-        return waiting.stream().anyMatch(job -> job.ownCores() > 0 == forOwnCores);
+        double room = shared.stream().mapToDouble(idleShare::applyAsDouble).sum() - takenRoom;
+        // On a machine that is busy with other work there is never room, and still the tests must run.
+        boolean isDue = sharers * 4 < shared.size();
+        boolean hasRoom = room >= Math.min(ROOM, shared.size() / 3.0) && sharers < MOST_JOBS_PER_CORE * shared.size();
+        return isDue || hasRoom ? shared : List.of();
     }
 
     private int freeSeat() {
@@ -90,15 +121,18 @@ final class Dispatcher {
                 .orElseThrow();
     }
 
-    /** As many cores as let both kinds end together, or none if the largest job would not fit in them. */
+    /** As many cores as let both kinds end together. None, if the largest job would leave the others under a quarter. */
     private int fairShare(List<Job> jobs) {
         double ownS = 0;
-        double allS = 0;
+        double sharedS = 0;
+        int largest = 0;
         for (Job job : jobs) {
             ownS += job.cost().wallS() * job.ownCores();
-            allS += job.cost().wallS() * (job.ownCores() > 0 ? job.ownCores() : job.load());
+            sharedS += job.lane().equals(Lane.SHARED) ? job.cost().cpuS() : 0;
+            largest = Math.max(largest, job.ownCores());
         }
-        int share = (int) Math.min(all.size() - 1, Math.round(all.size() * ownS / Math.max(1, allS)));
-        return jobs.stream().allMatch(job -> job.ownCores() <= share) ? share : 0;
+        int most = all.size() * 3 / 4;
+        long share = Math.round(all.size() * ownS / Math.max(1, ownS + sharedS));
+        return largest > most ? 0 : Math.clamp(share, largest, most);
     }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class DispatcherTest {
     @Test
-    void everyJobRunsOnceAndNoneOnTheCoresOfOneThatIsHeldToRealTime() {
+    void everyJobRunsOnceAndNoneThatCannotYieldOnTheCoresOfOneThatIsHeldToRealTime() {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
             int cores = 1 + random.nextInt(40);
@@ -21,7 +21,7 @@ class DispatcherTest {
                     .mapToObj(n -> new Job(
                             "module" + n,
                             List.of(),
-                            List.of(0, 0, 0, 0, 4, 9).get(random.nextInt(6)),
+                            List.of(Lane.SHARED, Lane.SHARED, Lane.SHARED, Lane.SPARE, Lane.own(4), Lane.own(16)).get(random.nextInt(6)),
                             new Cost(random.nextInt(100), random.nextInt(400))))
                     .toList();
             Dispatcher dispatcher =
@@ -30,7 +30,7 @@ class DispatcherTest {
             List<Job> ran = new ArrayList<>();
 
             while (!dispatcher.isDone()) {
-                running.addAll(dispatcher.poll());
+                running.addAll(dispatcher.poll(_ -> random.nextDouble()));
                 assertThat(running).as("seed %d", seed).isNotEmpty();
                 assertThat(running).extracting(Start::seat).doesNotHaveDuplicates();
                 for (Start own : running) {
@@ -38,7 +38,7 @@ class DispatcherTest {
                         assertThat(own.cores())
                                 .hasSize(canPin ? Math.min(cores, own.job().ownCores()) : cores);
                         assertThat(running)
-                                .filteredOn(other -> other.cores().stream().anyMatch(own.cores()::contains))
+                                .filteredOn(other -> !other.yields() && other.cores().stream().anyMatch(own.cores()::contains))
                                 .containsExactly(own);
                     }
                 }
@@ -56,12 +56,12 @@ class DispatcherTest {
         RecordedTimes times =
                 new RecordedTimes(Map.of("Long#a", minute, "Long#b", minute, "Story#a", minute, "Story#b", minute));
         List<Unit> units = List.of(
-                new Unit("1", "Long", "a", false, 0),
-                new Unit("2", "Long", "b", false, 0),
-                new Unit("3", "Long", "unrecorded", false, 0),
-                new Unit("4", "Long", "timed", false, 4),
-                new Unit("5", "Story", "a", true, 0),
-                new Unit("6", "Story", "b", true, 0));
+                new Unit("1", "Long", "a", false, Lane.SHARED),
+                new Unit("2", "Long", "b", false, Lane.SHARED),
+                new Unit("3", "Long", "unrecorded", false, Lane.SHARED),
+                new Unit("4", "Long", "timed", false, Lane.own(4)),
+                new Unit("5", "Story", "a", true, Lane.SHARED),
+                new Unit("6", "Story", "b", true, Lane.SHARED));
 
         assertThat(Job.of("module", units, times))
                 .extracting(job ->

@@ -9,20 +9,17 @@ import java.util.List;
 import java.util.TreeMap;
 
 /** Units of one module that one JVM runs in turn. */
-record Job(String module, List<Unit> units, int ownCores, Cost cost) {
+record Job(String module, List<Unit> units, Lane lane, Cost cost) {
     /** The static checks have no units. Their cost is as measured beside the tests. */
-    static final Job LINT = new Job("lint", List.of(), 0, new Cost(300, 500));
+    static final Job LINT = new Job("lint", List.of(), Lane.SPARE, new Cost(400, 500));
 
     /** Longer jobs leave cores idle at the end, and each more costs about 4 s of CPU in loading and compiling. */
     private static final double FULL_S = 60;
 
-    /** Even a test that only waits needs a core for its start, and for its bursts. */
-    private static final double LEAST_LOAD = 0.5;
-
     /** Splits long classes, and gathers short ones. */
     static List<Job> of(String module, List<Unit> units, RecordedTimes times) {
         List<Job> jobs = new ArrayList<>();
-        units.stream().collect(groupingBy(Unit::ownCores)).forEach((cores, alike) -> {
+        units.stream().collect(groupingBy(Unit::lane)).forEach((lane, alike) -> {
             List<Unit> gathered = new ArrayList<>();
             Cost cost = Cost.NONE;
             for (var row : alike.stream()
@@ -30,21 +27,20 @@ record Job(String module, List<Unit> units, int ownCores, Cost cost) {
                     .entrySet()) {
                 Cost more = times.cost(row.getKey());
                 if (!gathered.isEmpty() && cost.plus(more).wallS() > FULL_S) {
-                    jobs.add(new Job(module, List.copyOf(gathered), cores, cost));
+                    jobs.add(new Job(module, List.copyOf(gathered), lane, cost));
                     gathered.clear();
                     cost = Cost.NONE;
                 }
                 gathered.addAll(row.getValue());
                 cost = cost.plus(more);
             }
-            jobs.add(new Job(module, List.copyOf(gathered), cores, cost));
+            jobs.add(new Job(module, List.copyOf(gathered), lane, cost));
         });
         return jobs;
     }
 
-    /** How many cores it keeps busy. */
-    double load() {
-        return Math.max(LEAST_LOAD, cost.cpuS() / Math.max(1, cost.wallS()));
+    int ownCores() {
+        return lane.ownCores();
     }
 
     String name() {

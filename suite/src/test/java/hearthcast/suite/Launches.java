@@ -74,6 +74,9 @@ final class Launches {
             command.addAll(List.of(
                     "taskset", "-c", start.cores().stream().map(String::valueOf).collect(joining(","))));
         }
+        if (start.yields()) {
+            command.addAll(List.of("nice", "-n", "19", "chrt", "--idle", "0"));
+        }
         command.addAll(job.equals(Job.LINT) ? List.of("scripts/lint.sh") : java(job.module(), Worker.class, ids, ends));
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().put("HEARTHCAST_PORT_SHARE", start.seat() + "/" + Dispatcher.SEATS);

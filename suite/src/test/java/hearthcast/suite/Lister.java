@@ -33,7 +33,7 @@ final class Lister {
                 boolean isTied = isAnnotated(type, TestMethodOrder.class) || isAnnotated(type, Execution.class);
                 plan.getChildren(container)
                         .forEach(test -> lines.add(
-                                Unit.of(test, type.getSimpleName(), isTied).line()));
+                                Unit.of(test, type, isTied).line()));
             }
         }
         Files.write(Path.of(args[1]), lines);

@@ -5,6 +5,7 @@ import hearthcast.suite.Result.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
 final class Suite {
     /** The quick form leaves out what takes longer. */
     private static final double QUICK_S = 8;
+
+    /** Long enough for a job that has just started to show its load. */
+    private static final Duration ROUND = Duration.ofSeconds(1);
 
     private record Ended(Start start, Path log, long tookS, List<Result> results) {}
 
@@ -103,7 +107,7 @@ final class Suite {
     }
 
     private boolean isQuick(Unit unit) {
-        return unit.ownCores() == 0 && times.cost(times.row(unit)).cpuS() < QUICK_S;
+        return unit.lane().ownCores() == 0 && times.cost(times.row(unit)).cpuS() < QUICK_S;
     }
 
     private List<Result> runAll(List<Job> jobs) throws IOException, InterruptedException, ExecutionException {
@@ -111,8 +115,10 @@ final class Suite {
         CompletionService<Ended> ends = new ExecutorCompletionService<>(threads);
         List<Result> results = new ArrayList<>();
         int started = 0;
-        for (int done = 1; !dispatcher.isDone(); done++) {
-            for (Start start : dispatcher.poll()) {
+        IdleMeter idle = new IdleMeter();
+        int done = 0;
+        while (!dispatcher.isDone()) {
+            for (Start start : dispatcher.poll(idle.read())) {
                 Path log = Launches.LOGS.resolve(++started + ".log");
                 long startS = elapsedS();
                 ends.submit(() -> {
@@ -120,21 +126,22 @@ final class Suite {
                     return new Ended(start, log, elapsedS() - startS, its);
                 });
             }
-            Ended ended = ends.take().get();
-            dispatcher.onEnded(ended.start());
-            results.addAll(ended.results());
-            System.err.printf(
-                    "%4d s  %d of %d  took %d s  %s%n",
-                    elapsedS(),
-                    done,
-                    jobs.size(),
-                    ended.tookS(),
-                    ended.start().job().name());
-            for (Result failure : only(Kind.FAILED, ended.results())) {
-                System.out.printf("ERROR %s (see %s): %s%n", failure.name(), ended.log(), failure.detail());
+            Thread.sleep(ROUND);
+            for (Future<Ended> next = ends.poll(); next != null; next = ends.poll()) {
+                Ended ended = next.get();
+                dispatcher.onEnded(ended.start());
+                results.addAll(ended.results());
+                print(ended, ++done + " of " + jobs.size());
             }
         }
         return results;
+    }
+
+    private void print(Ended ended, String progress) {
+        System.err.printf("%4d s  %s  took %d s  %s%n", elapsedS(), progress, ended.tookS(), ended.start().job().name());
+        for (Result failure : only(Kind.FAILED, ended.results())) {
+            System.out.printf("ERROR %s (see %s): %s%n", failure.name(), ended.log(), failure.detail());
+        }
     }
 
     private long elapsedS() {

@@ -10,31 +10,39 @@ import org.junit.platform.launcher.TestIdentifier;
  * A method or a nested class of a test class: the least that can be run alone.
  *
  * @param isTied whether it must run with the rest of its class, because they are ordered or run at once
- * @param ownCores how many cores it needs to itself, or 0 if it is held to no time
  */
-record Unit(String id, String type, String method, boolean isTied, int ownCores) {
-    /** Of the tests that are held to real time, the demo's needs the most: under three cores on average. */
+record Unit(String id, String type, String method, boolean isTied, Lane lane) {
+    /** The busiest of the real-time tests that name no number keeps under two cores busy on average. */
     private static final int REAL_TIME_CORES = 4;
 
-    /** With fewer, {@code DrillTest} shrinks its load. */
-    private static final int DRILL_CORES = 9;
+    private static final String CORES_TAG = "cores-";
 
-    static Unit of(TestIdentifier test, String type, boolean isTied) {
+    static Unit of(TestIdentifier test, Class<?> type, boolean isTied) {
         Set<String> tags = test.getTags().stream().map(TestTag::getName).collect(Collectors.toSet());
         String method = test.getSource().orElse(null) instanceof MethodSource source
                 ? source.getMethodName()
                 : test.getDisplayName();
-        int cores = tags.contains("drill") ? DRILL_CORES : tags.contains("real-time") ? REAL_TIME_CORES : 0;
-        return new Unit(test.getUniqueId(), type, method, isTied, cores);
+        Lane lane = Lane.SHARED;
+        if (tags.contains("real-time")) {
+            lane = Lane.own(tags.stream()
+                    .filter(tag -> tag.startsWith(CORES_TAG))
+                    .mapToInt(tag -> Integer.parseInt(tag.substring(CORES_TAG.length())))
+                    .max()
+                    .orElse(REAL_TIME_CORES));
+        } else if (tags.contains("virtual-time") || type.getName().startsWith("hearthcast.core.")) {
+            lane = Lane.SPARE;
+        }
+        return new Unit(test.getUniqueId(), type.getSimpleName(), method, isTied, lane);
     }
 
     static Unit parse(String line) {
         String[] cells = line.split("\t", -1);
-        return new Unit(cells[0], cells[1], cells[2], Boolean.parseBoolean(cells[3]), Integer.parseInt(cells[4]));
+        Lane lane = new Lane(Integer.parseInt(cells[4]), Boolean.parseBoolean(cells[5]));
+        return new Unit(cells[0], cells[1], cells[2], Boolean.parseBoolean(cells[3]), lane);
     }
 
     String line() {
-        return String.join("\t", id, type, method, Boolean.toString(isTied), Integer.toString(ownCores));
+        return "%s\t%s\t%s\t%s\t%s\t%s".formatted(id, type, method, isTied, lane.ownCores(), lane.onlyComputes());
     }
 
     String name() {

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Tag("real-time")
-@Tag("drill")
+@Tag("cores-6")
 class DrillTest {
     private String scenario = "scenarios/drill/two-crashes.toml";
     private final StringWriter output = new StringWriter();
@@ -33,6 +33,7 @@ class DrillTest {
 
     @Test
     @Timeout(600)
+    @Tag("cores-16")
     void promisesHoldOnRealProcessesWhileASchedulerAndTheLedgersLeaderCrash() throws IOException {
         // Fixed, so that a more cautious default cannot lighten the test.
         int cores = Runtime.getRuntime().availableProcessors();

@@ -28,12 +28,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * The random clusters and faults of {@link RandomTrialTest}, with titles as encoders really make them. A channel's ladder
  * changes every few seconds, each node hears of that at its own time, and no segment has its track's mean size.
  */
+@Tag("virtual-time")
 class ChangingTitlesTest {
     private static final long FIRST_SEED = 1_001;
     private static final int TRIALS = 60;

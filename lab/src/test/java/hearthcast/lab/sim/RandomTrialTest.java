@@ -18,9 +18,11 @@ import java.io.Writer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Tag("virtual-time")
 class RandomTrialTest {
     private static final PrintWriter QUIET = new PrintWriter(Writer.nullWriter());
 
