@@ -21,7 +21,8 @@ class DispatcherTest {
                     .mapToObj(n -> new Job(
                             "module" + n,
                             List.of(),
-                            List.of(Lane.SHARED, Lane.SHARED, Lane.SHARED, Lane.SPARE, Lane.own(4), Lane.own(16)).get(random.nextInt(6)),
+                            List.of(Lane.SHARED, Lane.SHARED, Lane.SHARED, Lane.SPARE, Lane.own(4), Lane.own(16))
+                                    .get(random.nextInt(6)),
                             new Cost(random.nextInt(100), random.nextInt(400))))
                     .toList();
             Dispatcher dispatcher =
@@ -38,7 +39,8 @@ class DispatcherTest {
                         assertThat(own.cores())
                                 .hasSize(canPin ? Math.min(cores, own.job().ownCores()) : cores);
                         assertThat(running)
-                                .filteredOn(other -> !other.yields() && other.cores().stream().anyMatch(own.cores()::contains))
+                                .filteredOn(other -> !other.yields()
+                                        && other.cores().stream().anyMatch(own.cores()::contains))
                                 .containsExactly(own);
                     }
                 }

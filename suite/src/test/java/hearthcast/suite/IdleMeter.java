@@ -37,7 +37,7 @@ final class IdleMeter {
                         Arrays.stream(fields, 1, 9).sum());
                 Ticks before = last.getOrDefault(core, ticks);
                 now.put(core, ticks);
-                shares.put(core, (ticks.idle() - before.idle()) / Math.max(1.0, ticks.all() - before.all()));
+                shares.put(core, (ticks.idle() - before.idle()) / (double) Math.max(1, ticks.all() - before.all()));
             }
         }
         last = now;

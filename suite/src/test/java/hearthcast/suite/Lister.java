@@ -32,8 +32,7 @@ final class Lister {
                 Class<?> type = ((ClassSource) container.getSource().orElseThrow()).getJavaClass();
                 boolean isTied = isAnnotated(type, TestMethodOrder.class) || isAnnotated(type, Execution.class);
                 plan.getChildren(container)
-                        .forEach(test -> lines.add(
-                                Unit.of(test, type, isTied).line()));
+                        .forEach(test -> lines.add(Unit.of(test, type, isTied).line()));
             }
         }
         Files.write(Path.of(args[1]), lines);

@@ -138,7 +138,9 @@ final class Suite {
     }
 
     private void print(Ended ended, String progress) {
-        System.err.printf("%4d s  %s  took %d s  %s%n", elapsedS(), progress, ended.tookS(), ended.start().job().name());
+        System.err.printf(
+                "%4d s  %s  took %d s  %s%n",
+                elapsedS(), progress, ended.tookS(), ended.start().job().name());
         for (Result failure : only(Kind.FAILED, ended.results())) {
             System.out.printf("ERROR %s (see %s): %s%n", failure.name(), ended.log(), failure.detail());
         }

@@ -35,7 +35,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH, OVERTAKEN -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW -> {}
+                case TOO_OLD, NOT_NOW, NO_ROOM -> {}
                 case PARTLY_CREDITED -> throw new AssertionError("a single lease has no parts");
             }
         }
@@ -55,7 +55,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH, OVERTAKEN -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW -> {}
+                case TOO_OLD, NOT_NOW, NO_ROOM -> {}
                 case PARTLY_CREDITED -> throw new AssertionError("a single lease has no parts");
             }
             if (step == 500) {
