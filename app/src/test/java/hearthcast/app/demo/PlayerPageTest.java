@@ -241,7 +241,7 @@ class PlayerPageTest {
                 exchange,
                 200,
                 Json.MAPPER.writeValueAsBytes(
-                        Map.of("regions", List.of(), "servers", List.of(), "frames", List.of(frame))));
+                        Map.of("regions", List.of(), "servers", List.of(), "complaints", List.of(), "frames", List.of(frame))));
     }
 
     private void gateway(HttpExchange exchange) throws IOException {
