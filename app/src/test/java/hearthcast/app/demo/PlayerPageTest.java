@@ -240,8 +240,15 @@ class PlayerPageTest {
         send(
                 exchange,
                 200,
-                Json.MAPPER.writeValueAsBytes(
-                        Map.of("regions", List.of(), "servers", List.of(), "complaints", List.of(), "frames", List.of(frame))));
+                Json.MAPPER.writeValueAsBytes(Map.of(
+                        "regions",
+                        List.of(),
+                        "servers",
+                        List.of(),
+                        "complaints",
+                        List.of(),
+                        "frames",
+                        List.of(frame))));
     }
 
     private void gateway(HttpExchange exchange) throws IOException {
