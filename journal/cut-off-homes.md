@@ -18,3 +18,5 @@ The ten minutes run from a shard's last "nothing newer", or else from the index'
 **A trap.** The refusal cannot sit beside the other checks of an old index, which run before the fallback is considered: a channel with a fallback would have got 503 in place of its redirect after ten minutes.
 
 **Tests.** Three in `OpenTitleTest`, each seen to fail first. They replace the expected failure, which asked for a refusal after 32 s.
+
+On real processes, with a home cut from the only origin for 24 s, 0.6.0 gave 404 for all eight newer segments that were asked for, and this gives 503.

@@ -14,3 +14,4 @@ Each place was checked against what 0.6.0 itself sends, expects or has stored.
 | A poll with no urgency, or no watcher's pass | Stay. 0.6.0 sends both. |
 | A pull without its byte of flags | No longer read. The flag is still sent, since a box of 0.6.0 looks for it. |
 | `Parity`'s narrow width, and the short blocks in `Shapes` | Stay. 0.6.0 sends the first on every narrow route, and the second is how messages grow. |
+| The review `UNREADABLE` | Deleted. A shard drops it as malformed, and so still blames no box for it. |

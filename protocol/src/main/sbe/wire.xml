@@ -54,10 +54,9 @@
       <type name="departuresPerDay" primitiveType="float"/>
       <type name="habit" primitiveType="float"/>
     </composite>
-    <enum name="Outcome" encodingType="uint8">
+    <enum name="Outcome" encodingType="uint8" description="Earlier releases used the missing values.">
       <validValue name="DELIVERED">1</validValue>
       <validValue name="SILENT" description="The box had answered, and has stopped.">3</validValue>
-      <validValue name="UNREADABLE" description="CORRUPT from a home before 0.5.0, which says that of every manifest with a nonce.">6</validValue>
       <validValue name="UNREACHABLE" description="The two never connected.">7</validValue>
       <validValue name="CORRUPT">8</validValue>
       <validValue name="SLOW" description="A parent that did not keep up with its children.">9</validValue>
