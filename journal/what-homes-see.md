@@ -48,6 +48,11 @@ A scheduler keeps the 128 networks with the lowest salted hashes. For a beat fro
 
 A grace after each restart would have had to be 95 s, the life of a complaint. Instead a word has its age, and counts only if the judge saw the server at work by then.
 
+## Refusals
+
+I guessed that a frozen player shows as refusals in the core. With four hls.js players under a cap of 4 Mbps, three froze for 30 to 45 s. The core had refused each only once or twice, since it keeps
+trying after the gateway has given up, and `status` passed. So the gateway's 503s count too.
+
 ## Giving a share back
 
 An origin without a share gets no passes, so the evidence against it ends. A timer alone would leave `status` failing for minutes after the cure. A bare connection alone passes an origin whose packets are lost later.

@@ -204,6 +204,9 @@ final class Responder {
             return;
         }
         count(GatewayCounter.UNAVAILABLE, 1);
+        if (cause.mayBeOverload()) {
+            pilot.played().experience().onRefused();
+        }
         count(GatewayCounter.REVOKED, titles.isRevoked() ? 1 : 0);
         if (reply.isStarted()) {
             throw new IOException(cause);

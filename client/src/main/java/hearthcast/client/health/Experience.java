@@ -74,6 +74,11 @@ public final class Experience {
     private final Map<Subject, Silence> silences = new HashMap<>();
     private final Map<Service, Long> neededUs = new EnumMap<>(Service.class);
     private long heardUs = Times.LONG_AGO;
+
+    /** When the line last came back, if it was dead. */
+    private long deafUs = Times.LONG_AGO;
+
+    private long renewedUs = Times.LONG_AGO;
     private long refusedUs = Times.LONG_AGO;
     private long refusedBeforeUs = Times.LONG_AGO;
     private BooleanSupplier lends = () -> false;
@@ -112,11 +117,13 @@ public final class Experience {
 
     /** Something has come from a server, so the home's own line works. */
     public synchronized void onHeard() {
+        deafUs = isDeaf(nowUs()) ? nowUs() : deafUs;
         heardUs = nowUs();
         silences.values().removeIf(silence -> heardUs - silence.askedUs > FORGOTTEN_US);
         for (Silence silence : silences.values()) {
             if (heardUs - silence.openUs >= PATIENCE_US) {
                 silence.misses++;
+                renewedUs = heardUs;
                 silence.missedUs = silence.openUs;
                 silence.openUs = Times.NEVER;
             }
@@ -134,14 +141,12 @@ public final class Experience {
         servedUs.put(Subject.PLAY, nowUs());
     }
 
-    /** For want of room or time. It counts only if the line still worked halfway through. */
-    public synchronized void onRefused(long askedUs) {
+    /** For want of room or time, by the core or by the gateway, which gives up sooner. */
+    public synchronized void onRefused() {
         onRequest();
-        long nowUs = nowUs();
-        if (heardUs - askedUs >= (nowUs - askedUs) / 2) {
-            refusedBeforeUs = refusedUs;
-            refusedUs = nowUs;
-        }
+        refusedBeforeUs = refusedUs;
+        refusedUs = nowUs();
+        renewedUs = refusedUs;
     }
 
     /**
@@ -186,11 +191,7 @@ public final class Experience {
 
     /** Whether a complaint has come, gone or been renewed since the last {@link #tell}. */
     public synchronized boolean hasNews() {
-        return !complaints().equals(toldOf)
-                || toldOf.stream()
-                        .map(silences::get)
-                        .anyMatch(silence ->
-                                silence == null ? refusedUs > toldUs : silence.missedUs > toldUs - PATIENCE_US);
+        return !complaints().equals(toldOf) || (!toldOf.isEmpty() && renewedUs > toldUs);
     }
 
     /** The {@link #words}, for a report. */
@@ -223,7 +224,8 @@ public final class Experience {
                 words.put(subject, word(subject, true, nowUs - silence.missedUs));
             }
         });
-        if (nowUs - refusedBeforeUs <= REFUSALS_APART_US) {
+        // Requests that a dead line held up are refused until just after it is back.
+        if (nowUs - refusedBeforeUs <= REFUSALS_APART_US && refusedBeforeUs - deafUs > PATIENCE_US && !isDeaf(nowUs)) {
             words.put(Subject.PLAY, word(Subject.PLAY, true, nowUs - refusedUs));
         }
         return words.values().stream()
@@ -252,6 +254,12 @@ public final class Experience {
             default -> silence.neededUs;
         };
         return isAtWork(nowUs) && nowUs - sinceUs <= FRESH_US;
+    }
+
+    /** Whether nothing at all has come since a request that is overdue. */
+    private boolean isDeaf(long nowUs) {
+        return silences.values().stream()
+                .anyMatch(silence -> silence.openUs >= heardUs && nowUs - silence.openUs >= PATIENCE_US);
     }
 
     private boolean isAtWork(long nowUs) {

@@ -93,7 +93,6 @@ public final class Lookout {
 
     /** For a player's request that is about to be made. */
     public Requester watching(Requester requester) {
-        long askedUs = experience.nowUs();
         experience.onRequest();
         return new Requester() {
             @Override
@@ -105,7 +104,7 @@ public final class Lookout {
             @Override
             public void onRefused(Refusal reason, int retryAfterMs) {
                 if (reason == Refusal.NO_CAPACITY || reason == Refusal.TOO_SLOW) {
-                    experience.onRefused(askedUs);
+                    experience.onRefused();
                 }
                 requester.onRefused(reason, retryAfterMs);
             }
@@ -197,6 +196,7 @@ public final class Lookout {
         @Override
         public void onBytes(ByteBuffer body) {
             note(true);
+            experience.onHeard();
             receiver.onBytes(body);
         }
 

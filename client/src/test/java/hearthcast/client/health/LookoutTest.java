@@ -101,11 +101,14 @@ class LookoutTest implements Directory, Dialer.Receiver, Requester {
 
     @Test
     void onlyRefusalsForWantOfRoomOrTimeOnALineThatWorksCount() {
-        for (Refusal reason : List.of(Refusal.NOT_PUBLISHED, Refusal.UNKNOWN_TITLE, Refusal.NO_CAPACITY)) {
-            refuse(reason, true);
-        }
+        refuse(Refusal.TOO_SLOW, false);
         refuse(Refusal.TOO_SLOW, false);
         assertThat(complaints()).isEmpty();
+
+        for (Refusal reason : List.of(Refusal.TOO_SLOW, Refusal.NOT_PUBLISHED, Refusal.UNKNOWN_TITLE, Refusal.NO_CAPACITY)) {
+            refuse(reason, true);
+            assertThat(complaints()).isEmpty();
+        }
 
         refuse(Refusal.TOO_SLOW, true);
         assertThat(complaints()).containsExactly(Subject.PLAY);
@@ -128,10 +131,11 @@ class LookoutTest implements Directory, Dialer.Receiver, Requester {
 
     private void refuse(Refusal reason, boolean isLineUp) {
         Requester watched = lookout.watching((Requester) this);
-        nowUs += 4_000_000;
+        send(SHARD, HOME, new HelloEncoder());
         if (isLineUp) {
             receive(SHARD, new WelcomeEncoder());
         }
+        nowUs += 2_000_000;
         watched.onRefused(reason, 0);
     }
 

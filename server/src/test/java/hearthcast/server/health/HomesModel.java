@@ -92,10 +92,10 @@ final class HomesModel {
             if (!ask(origin, "origin_uploads")) {
                 avoidedUntilS.put(origin, nowS + 30);
                 askInTurn(Service.SHARD, id);
-                experience.onRefused(nowS * 1_000_000);
+                experience.onRefused();
             } else if (isCapFull || isLineThin) {
                 count(serverOf(origin), "origin_leases_over_backlog", isCapFull ? 1 : 0);
-                experience.onRefused(nowS * 1_000_000);
+                experience.onRefused();
             } else {
                 experience.onPlayed();
             }
