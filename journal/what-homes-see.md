@@ -51,7 +51,8 @@ A grace after each restart would have had to be 95 s, the life of a complaint. I
 ## Refusals
 
 I guessed that a frozen player shows as refusals in the core. With four hls.js players under a cap of 4 Mbps, three froze for 30 to 45 s. The core had refused each only once or twice, since it keeps
-trying after the gateway has given up, and `status` passed. So the gateway's 503s count too.
+trying after the gateway has given up, and `status` passed. So the gateway's 503s count too. In the next run all four froze, and `status` failed from 20 s later until three played again.
+Without a fallback the players stepped down, none froze, and `status` passed.
 
 ## Giving a share back
 
@@ -59,6 +60,14 @@ An origin without a share gets no passes, so the evidence against it ends. A tim
 So both are used: homes retest at the pace of their reports, which does not grow with the fleet, and each relapse doubles the least wait.
 
 Control only marks the origin as standing back. The share moves by the same cut, confirmation and lease as ever.
+
+## An origin that trickles
+
+To a home it looks like its own thin line, and to the origin like thin lines of all its homes. Only a comparison tells, so a viewer that crawls at an origin with room tries up to two more.
+It keeps away if one is twice as fast, and says so if one is four times as fast. Control then treats the origin like a hidden one.
+
+One origin of three had a tenth of the line that its homes needed. Before, 16 and 26 requests of about 580 were refused from 20 s into the fault, and `status` passed. Now none was: the origin sent nothing, and `status` named it.
+The mark of 2% downgraded was missed, with 4% and 16%, at a load of 227 on 32 cores. Those downgrades fell on 18 of the 24 homes, after all had left the slow origin.
 
 ## The floating address
 
@@ -81,6 +90,8 @@ Two origins, four boxes and twelve viewers, all on one address, at a load of 80 
 | Control's port | 88 s | 2 s |
 
 With one origin of three shut, the other two sent 51 Mbps, against 48 before.
+
+Nothing was found of a cluster with no homes, of a healthy one, while the homes' own lines were dead for 12 or 45 s, or in a rolling restart of all eleven servers.
 
 ## What it cannot tell
 

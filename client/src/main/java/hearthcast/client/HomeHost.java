@@ -392,6 +392,11 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             }
 
             @Override
+            public void originOutpaced(long origin) {
+                experience.onOutpaced(origin);
+            }
+
+            @Override
             public List<Long> words() {
                 return experience.words();
             }

@@ -113,6 +113,8 @@ final class Stage implements Directory {
     /** What every home says of servers. */
     List<Long> words = List.of();
 
+    final List<Long> outpacedOrigins = new ArrayList<>();
+
     long revoked = -1;
 
     /** Those of the shards. */
@@ -485,6 +487,11 @@ final class Stage implements Directory {
         Watcher(long id, Env env) {
             this.id = id;
             this.env = env;
+        }
+
+        @Override
+        public void originOutpaced(long origin) {
+            outpacedOrigins.add(origin);
         }
 
         @Override

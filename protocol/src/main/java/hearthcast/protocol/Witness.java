@@ -36,6 +36,9 @@ public interface Witness {
     /** The viewer stopped asking for a player's segment or run, and no scheduler had granted or refused it. */
     default void undecided() {}
 
+    /** This origin had room and yet sent slowly, and another has just sent far faster. */
+    default void originOutpaced(long origin) {}
+
     /** What it makes of the servers, packed, for a beat to carry. The core does not read it. */
     default List<Long> words() {
         return List.of();

@@ -3,6 +3,8 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.health.Subject;
+import hearthcast.client.health.Word;
 import hearthcast.client.hls.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
@@ -105,6 +107,21 @@ class GatewayLimitsTest {
         assertThat(sent).isEqualTo(Arrays.copyOf(file, SEGMENT_BYTES));
         assertThat(head(ask("/show/all.ts", "Range: bytes=" + sent.length + "-")))
                 .contains("503 Service");
+    }
+
+    @Test
+    void playersThatAreTurnedAwayForWantOfRoomMakeTheHomeSaySo() throws Exception {
+        publish(1, 5);
+        cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK;
+        for (int i = 0; i < 2; i++) {
+            assertThat(cluster.played.experience().words()).isEmpty();
+            assertThat(head(ask("/show/all.ts"))).contains("503 Service");
+        }
+
+        assertThat(cluster.played.experience().words())
+                .map(packed -> Word.unpack(packed).orElseThrow())
+                .singleElement()
+                .matches(word -> word.failed() && word.subject().equals(Subject.PLAY));
     }
 
     private InputStream rangeWhoseSecondSegmentIs(Refusal refusal, BooleanSupplier lasts) throws IOException {

@@ -1,6 +1,7 @@
 package hearthcast.client.health;
 
 import hearthcast.client.health.Subject.Service;
+import hearthcast.client.health.Word.Outcome;
 import hearthcast.protocol.Times;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,6 +72,7 @@ public final class Experience {
 
     private final LongSupplier clockUs;
     private final Map<Subject, Long> servedUs = new HashMap<>();
+    private final Map<Subject, Long> outpacedUs = new HashMap<>();
     private final Map<Subject, Silence> silences = new HashMap<>();
     private final Map<Service, Long> neededUs = new EnumMap<>(Service.class);
     private long heardUs = Times.LONG_AGO;
@@ -109,10 +111,11 @@ public final class Experience {
     }
 
     public synchronized void onServed(Subject subject) {
+        onHeard();
         silences.remove(subject);
+        outpacedUs.remove(subject);
         servedUs.put(subject, nowUs());
         neededUs.put(subject.service(), nowUs());
-        onHeard();
     }
 
     /** Something has come from a server, so the home's own line works. */
@@ -129,6 +132,12 @@ public final class Experience {
             }
             silence.wasAlone |= silence.openUs != Times.NEVER;
         }
+    }
+
+    /** An origin that answers is far slower than another. The core says so again for as long as it keeps away. */
+    public synchronized void onOutpaced(long origin) {
+        renewedUs = nowUs();
+        outpacedUs.put(new Subject(Service.ORIGIN, origin), renewedUs);
     }
 
     /** A player has asked for a segment. */
@@ -212,21 +221,23 @@ public final class Experience {
     private List<Word> said() {
         long nowUs = nowUs();
         servedUs.values().removeIf(atUs -> nowUs - atUs > FRESH_US);
+        outpacedUs.values().removeIf(atUs -> nowUs - atUs > FRESH_US);
         if (!isAtWork(nowUs)) {
             return List.of();
         }
         Map<Subject, Word> words = new HashMap<>();
-        servedUs.forEach((subject, atUs) -> words.put(subject, word(subject, false, nowUs - atUs)));
+        servedUs.forEach((subject, atUs) -> words.put(subject, word(subject, Outcome.SERVED, nowUs - atUs)));
+        outpacedUs.forEach((subject, atUs) -> words.put(subject, word(subject, Outcome.SLOW, nowUs - atUs)));
         silences.forEach((subject, silence) -> {
             if (hasFailed(subject, silence)
                     && nowUs - silence.missedUs <= FRESH_US
                     && matters(subject, silence, nowUs)) {
-                words.put(subject, word(subject, true, nowUs - silence.missedUs));
+                words.put(subject, word(subject, Outcome.FAILED, nowUs - silence.missedUs));
             }
         });
         // Requests that a dead line held up are refused until just after it is back.
         if (nowUs - refusedBeforeUs <= REFUSALS_APART_US && refusedBeforeUs - deafUs > PATIENCE_US && !isDeaf(nowUs)) {
-            words.put(Subject.PLAY, word(Subject.PLAY, true, nowUs - refusedUs));
+            words.put(Subject.PLAY, word(Subject.PLAY, Outcome.FAILED, nowUs - refusedUs));
         }
         return words.values().stream()
                 .sorted(Comparator.comparing((Word word) -> !word.failed()).thenComparingInt(Word::ageS))
@@ -266,7 +277,7 @@ public final class Experience {
         return lends.getAsBoolean() || nowUs - neededUs.getOrDefault(Service.PLAY, Times.LONG_AGO) <= FRESH_US;
     }
 
-    private static Word word(Subject subject, boolean failed, long ageUs) {
-        return new Word(subject, failed, (int) Math.ceilDiv(ageUs, 1_000_000));
+    private static Word word(Subject subject, Outcome outcome, long ageUs) {
+        return new Word(subject, outcome, (int) Math.ceilDiv(ageUs, 1_000_000));
     }
 }

@@ -105,7 +105,8 @@ class LookoutTest implements Directory, Dialer.Receiver, Requester {
         refuse(Refusal.TOO_SLOW, false);
         assertThat(complaints()).isEmpty();
 
-        for (Refusal reason : List.of(Refusal.TOO_SLOW, Refusal.NOT_PUBLISHED, Refusal.UNKNOWN_TITLE, Refusal.NO_CAPACITY)) {
+        for (Refusal reason :
+                List.of(Refusal.TOO_SLOW, Refusal.NOT_PUBLISHED, Refusal.UNKNOWN_TITLE, Refusal.NO_CAPACITY)) {
             refuse(reason, true);
             assertThat(complaints()).isEmpty();
         }

@@ -23,6 +23,7 @@ public record Failing(String name, Cause cause, String port, double share) {
         UNREACHABLE("get no answer at %s; check firewalls, routes and its `host`"),
         HELD_BACK(
                 "could not fetch from %s, so other origins have its share; check firewalls and routes, and restart it to try it at once"),
+        SLOW("get far less from %s than from other origins, and keep away; check its line and its host"),
         ANSWERS_LOST(
                 "get no answer at %s, though it answers them; check firewalls and address translation on the way back"),
         SENDS_FAIL("get no answer at %s, since its host will not send datagrams; check its own firewall and routes"),

@@ -3,6 +3,7 @@ package hearthcast.server.health;
 import hearthcast.client.health.Subject;
 import hearthcast.client.health.Subject.Service;
 import hearthcast.client.health.Word;
+import hearthcast.client.health.Word.Outcome;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.server.health.Voices.Voice;
 import java.util.Collection;
@@ -15,9 +16,10 @@ import java.util.function.ToLongFunction;
  * What homes say of one subject, counted in networks. Each network has one vote, which its homes share.
  *
  * @param singled the part of {@code failed} from homes that another server of the kind serves, so that the fault is not their own
+ * @param slow the part that is of its speed
  */
-record Hearsay(double served, double failed, double singled) {
-    static final Hearsay NONE = new Hearsay(0, 0, 0);
+record Hearsay(double served, double failed, double singled, double slow) {
+    static final Hearsay NONE = new Hearsay(0, 0, 0, 0);
 
     /** One liar has an address or two. */
     private static final int MANY_NETWORKS = 3;
@@ -26,7 +28,7 @@ record Hearsay(double served, double failed, double singled) {
     private static final double NOTABLE_SHARE = 0.2;
 
     /** What one home says, with each subject once. Its region stands in for the server of its words on play. */
-    private record Account(long network, int region, Map<Subject, Boolean> hasFailed) {
+    private record Account(long network, int region, Map<Subject, Word> words) {
         static Account of(Voice voice, ToLongFunction<Subject> sinceMs) {
             Account account = new Account(voice.network(), HomeId.region(voice.home()), new HashMap<>());
             voice.words().stream()
@@ -36,7 +38,7 @@ record Hearsay(double served, double failed, double singled) {
                                 ? account.kindOf(word.subject())
                                 : word.subject();
                         if (!word.failed() || voice.atMs() - 1_000L * word.ageS() >= sinceMs.applyAsLong(subject)) {
-                            account.hasFailed.put(subject, word.failed());
+                            account.words.put(subject, word);
                         }
                     });
             return account;
@@ -54,7 +56,7 @@ record Hearsay(double served, double failed, double singled) {
         /** For each kind, whether all that it speaks of have failed. */
         Map<Subject, Boolean> byKind() {
             Map<Subject, Boolean> kinds = new HashMap<>();
-            hasFailed.forEach((subject, failed) -> kinds.merge(kindOf(subject), failed, Boolean::logicalAnd));
+            words.forEach((subject, word) -> kinds.merge(kindOf(subject), word.failed(), Boolean::logicalAnd));
             return kinds;
         }
     }
@@ -62,8 +64,10 @@ record Hearsay(double served, double failed, double singled) {
     private static final class Ballot {
         private final Map<Subject, Map<Long, Hearsay>> byNetwork = new HashMap<>();
 
-        void add(Subject subject, long network, boolean failed, boolean isSingled) {
-            Hearsay one = failed ? new Hearsay(0, 1, isSingled ? 1 : 0) : new Hearsay(1, 0, 0);
+        void add(Subject subject, long network, Outcome outcome, boolean isSingled) {
+            Hearsay one = outcome == Outcome.SERVED
+                    ? new Hearsay(1, 0, 0, 0)
+                    : new Hearsay(0, 1, isSingled ? 1 : 0, outcome == Outcome.SLOW ? 1 : 0);
             byNetwork.computeIfAbsent(subject, _ -> new HashMap<>()).merge(network, one, Hearsay::plus);
         }
 
@@ -88,17 +92,18 @@ record Hearsay(double served, double failed, double singled) {
                 .map(voice -> Account.of(voice, sinceMs))
                 .toList();
         Ballot onKinds = new Ballot();
-        accounts.forEach(account ->
-                account.byKind().forEach((kind, failed) -> onKinds.add(kind, account.network, failed, false)));
+        accounts.forEach(account -> account.byKind()
+                .forEach((kind, failed) ->
+                        onKinds.add(kind, account.network, failed ? Outcome.FAILED : Outcome.SERVED, false)));
         Map<Subject, Hearsay> kinds = onKinds.count();
         Ballot onServers = new Ballot();
         for (Account account : accounts) {
             Map<Subject, Boolean> own = account.byKind();
-            account.hasFailed.forEach((subject, failed) -> {
+            account.words.forEach((subject, word) -> {
                 Subject kind = account.kindOf(subject);
                 boolean isSingled = subject.service() == Service.PLAY || !own.getOrDefault(kind, false);
                 if (isSingled || kinds.getOrDefault(kind, NONE).isMajority()) {
-                    onServers.add(subject, account.network, failed, isSingled);
+                    onServers.add(subject, account.network, word.outcome(), isSingled);
                 }
             });
         }
@@ -113,6 +118,10 @@ record Hearsay(double served, double failed, double singled) {
         return share() >= NOTABLE_SHARE;
     }
 
+    boolean isOfSpeed() {
+        return slow > failed / 2;
+    }
+
     boolean isMajority() {
         return failed > served;
     }
@@ -124,11 +133,11 @@ record Hearsay(double served, double failed, double singled) {
     }
 
     private Hearsay plus(Hearsay other) {
-        return new Hearsay(served + other.served, failed + other.failed, singled + other.singled);
+        return new Hearsay(served + other.served, failed + other.failed, singled + other.singled, slow + other.slow);
     }
 
     private Hearsay asOneVote() {
         double homes = served + failed;
-        return new Hearsay(served / homes, failed / homes, singled / homes);
+        return new Hearsay(served / homes, failed / homes, singled / homes, slow / homes);
     }
 }

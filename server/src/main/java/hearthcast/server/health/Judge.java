@@ -36,8 +36,8 @@ final class Judge {
     private final OwnCounts counts = new OwnCounts();
     private final Holds holds = new Holds();
 
-    /** The share of homes for which each origin was held back. */
-    private final Map<Server, Double> heldFor = new HashMap<>();
+    /** What was said of each origin when it was held back. */
+    private final Map<Server, Hearsay> heldFor = new HashMap<>();
 
     /** @param read gives the status of those of these servers that answer. It is asked of none while homes are content. */
     Judgement judge(
@@ -84,12 +84,15 @@ final class Judge {
             boolean isBorneOut = hearsay.isMajority() && counts.bearOut(post, spec.origins());
             if (isOrigin && isBorneOut && isAnyServing && !holds.isHeld(first)) {
                 holds.begin(first, counts.startOf(first), nowMs);
-                heldFor.put(first, hearsay.share());
+                heldFor.put(first, hearsay);
             }
             if (isOrigin && holds.isHeld(first)) {
-                findings.addAll(post.findings(Cause.HELD_BACK, heldFor.getOrDefault(first, 1.0)));
+                Hearsay then = heldFor.getOrDefault(first, hearsay);
+                findings.addAll(post.findings(then.isOfSpeed() ? Cause.SLOW : Cause.HELD_BACK, then.share()));
             } else if (isBorneOut || hearsay.isWidespread()) {
-                findings.addAll(post.findings(counts.cause(post, isBorneOut), hearsay.share()));
+                findings.addAll(post.findings(
+                        isOrigin && hearsay.isOfSpeed() ? Cause.SLOW : counts.cause(post, isBorneOut),
+                        hearsay.share()));
             }
         }
         return new Judgement(findings, holds.held());

@@ -94,7 +94,10 @@ public final class Voices implements Hearing {
 
     /** A home at this address says that control does not answer it. */
     public void hearUnenrolled(long address) {
-        hear(rank(network(address)) | Long.MIN_VALUE, address, List.of(new Word(Subject.ENROLMENT, true, 0).pack()));
+        hear(
+                rank(network(address)) | Long.MIN_VALUE,
+                address,
+                List.of(new Word(Subject.ENROLMENT, Word.Outcome.FAILED, 0).pack()));
     }
 
     public synchronized List<Voice> recent() {

@@ -90,7 +90,7 @@ class HomeWatchTest {
                 "number", reports.incrementAndGet(),
                 "counts", Map.of(),
                 "editions", List.of(),
-                "words", List.of(new Word(first, hasFailed, 0).pack())));
+                "words", List.of(new Word(first, hasFailed ? Word.Outcome.FAILED : Word.Outcome.SERVED, 0).pack())));
         Server scheduler =
                 listing.settings().spec().regions().getFirst().schedulers().getFirst();
         client.send(

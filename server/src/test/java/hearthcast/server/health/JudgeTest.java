@@ -1,11 +1,13 @@
 package hearthcast.server.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.client.health.Subject;
 import hearthcast.client.health.Subject.Service;
 import hearthcast.client.health.Word;
+import hearthcast.client.health.Word.Outcome;
 import hearthcast.server.health.Failing.Cause;
 import hearthcast.server.health.HomesModel.Household;
 import hearthcast.server.health.Judge.Judgement;
@@ -55,7 +57,7 @@ class JudgeTest {
     void soIsAWholeRoleWhateverLiarsSayInItsFavour(long seed) {
         HomesModel model = new HomesModel(seed, 3).withHomes(8, 4);
         Service role = OF_SERVERS.get((int) seed % 4);
-        model.addLiars(1_000, LIARS_NETWORK, () -> words(model.subjects(role), false));
+        model.addLiars(1_000, LIARS_NETWORK, () -> words(model.subjects(role), Outcome.SERVED));
         model.run(60, JudgeTest::noAlarm);
 
         model.isHidden = (_, subject) -> subject.service() == role;
@@ -77,6 +79,26 @@ class JudgeTest {
         assertThat(model.judgement.findings())
                 .extracting(Failing::name)
                 .containsExactlyInAnyOrder("ledger-0", "ledger-1", "ledger-2");
+    }
+
+    @Test
+    void anOriginThatHomesLeaveForBeingSlowIsNamedAsThatAndLosesItsShare() {
+        HomesModel model = new HomesModel(0, 3).withHomes(24, 1);
+        Subject slow = model.subjects(Service.ORIGIN).getFirst();
+        model.run(30, JudgeTest::noAlarm);
+
+        for (int turn = 0; turn < 4; turn++) {
+            for (Household home : model.homes) {
+                home.avoidedUntilS.put(slow, Long.MAX_VALUE);
+                home.experience.onOutpaced(slow.server());
+            }
+            model.run(6);
+        }
+
+        assertThat(model.judgement.findings())
+                .extracting(Failing::name, Failing::cause)
+                .containsExactly(tuple("origin-0", Cause.SLOW));
+        assertThat(model.judgement.heldBack()).containsExactly(model.serverOf(slow));
     }
 
     @Test
@@ -267,13 +289,15 @@ class JudgeTest {
                         Stream.of(model.random.nextLong()),
                         Stream.concat(Stream.of(Service.PLAY), OF_SERVERS.stream())
                                 .flatMap(service -> model.subjects(service).stream())
-                                .map(subject -> new Word(subject, model.random.nextInt(8) > 0, 0).pack()))
+                                .map(subject -> new Word(
+                                                subject, Outcome.values()[(model.random.nextInt(9) + 3) / 4], 0)
+                                        .pack()))
                 .toList();
     }
 
-    private static List<Long> words(List<Subject> subjects, boolean failed) {
+    private static List<Long> words(List<Subject> subjects, Outcome outcome) {
         return subjects.stream()
-                .map(subject -> new Word(subject, failed, 0).pack())
+                .map(subject -> new Word(subject, outcome, 0).pack())
                 .toList();
     }
 }
