@@ -41,9 +41,32 @@ An MPD's past is listed only once all is read, since each listing makes a new st
 No publisher remakes its own event any more, and the three notes and both limits are gone. The class stays for one thing that the manual promises: a later run with a finished encoder replaces a recording that has gaps, or whose start 0.6.0 dropped.
 Doing that in place would need a rule for each kind of lack, and still the check that nothing is listed before it is whole.
 
+## Cost
+
+Six rungs of 2 s segments, in one process with the gateway. One run, on a machine at ten times its capacity, so the times are several times too long.
+
+| Segments | Head, packed | Delta | Pages that a joiner fetches | Heap, with the stored segments | Publisher's CPU for an update |
+|--:|--:|--:|--:|--:|--:|
+| 10,890 | 77 KB | 1.2 KB | None | 37 MB | 0.3 s |
+| 49,890 | 104 KB | 1.3 KB | 12 KB | 127 MB | 1.1 s |
+| 259,290 | 128 KB | 1.2 KB | 101 KB | 526 MB | 5.7 s |
+
+The gateway sent the last playlist, of 2.2 MB, in 0.15 s. A takeover at that size took 22 s of CPU. At 49,890, 79% of an update went on reading the encoder's playlists, as it did before, and 9% on paging.
+
+## On real processes
+
+Two origins, a late start 200 s in, and then a leap after both origins and the publisher were killed. The machine was as overloaded, and each result is of one or two runs.
+
+- **HLS,** with pages and separate sound. hls.js and ffmpeg played through the leap. New ones, VLC and Shaka Player started at the edge, and hls.js started over and crossed the leap. All four played the recording from its start, and ffmpeg counted all 392 s, once each.
+- Shaka Player stood still after any seek in that running event, with or without a leap. It did so with 0.6.0 too. VLC quit while the origins were down. Neither was traced.
+- **DASH.** dash.js and Shaka Player played through, and new ones got the period that the leap had passed over. VLC and ffmpeg never left the first period. That is known of ffmpeg; VLC was not tried with 0.6.0.
+- The first DASH run found a fault: the leap came while the late start was still being read, and the successor left that out, since it had opened another period. It now compares that period's first segment with its encoder's.
+- A home of 0.6.0 played a new publisher's event until it had pages, and then gave 503.
+
 ## What is left
 
-- The publisher's work and memory still grow with the event.
+- The publisher's work and memory still grow with the event, and an MPD without a depth now never slides. Once an update takes longer than a segment, the channel lags and a standby takes over without need.
 - After a second change of start, those who joined between the two lose the past too. They get it by loading again.
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
+- If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.
 - What an encoder no longer lists, and only lost disks had, stays lost.

@@ -383,6 +383,31 @@ class HandoverTest extends ChannelStage {
                 .containsEntry(10L, seen("a", 10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, false", "top.m3u8, true", "top.mpd, false", "top.mpd, true"})
+    void aPublisherSendsAgainWhatOldDisksHaveLost(String manifest, boolean leaps) throws Exception {
+        encoder.window = 100;
+        encoder.isEvent = true;
+        LiveChannel channel = onAir(encoder, manifest, 6);
+        cluster.stored.keySet().removeIf(key -> SegmentKey.sequence(key) > 2);
+        cluster.crashedUnder = 0;
+        if (leaps) {
+            cluster.standBy(0);
+        }
+        encoder.segment(6, HIGH, LOW);
+        for (long untilMs = nowMs + 7_000; nowMs < untilMs; nowMs += STEP_MS) {
+            var _ = catchThrowableOfType(TermUnknown.class, () -> channel.poll(nowMs));
+        }
+        encode(7, HIGH, LOW);
+
+        assertThat(current().id()).isPositive();
+        assertThat(index(current()).keys(current().id())).allMatch(cluster.stored::containsKey);
+        List<String> uris =
+                List.copyOf(new FollowingPlayer(cluster, manifest).reload().values());
+        assertThat(uris).hasSize(8);
+        assertThat(cluster.text("tv/" + uris.get(4))).isEqualTo("a 900 4");
+    }
+
     @Test
     void aLeapNamesNoSegmentThatWasNeverStored() throws Exception {
         LiveChannel channel = onAir(encoder, "top.m3u8", 6);

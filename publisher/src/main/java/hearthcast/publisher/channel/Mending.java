@@ -46,6 +46,7 @@ final class Mending {
     void onNewEdition() {
         isDue = true;
         stocktaking = null;
+        failures = 0;
     }
 
     boolean isBusy() {
@@ -57,6 +58,8 @@ final class Mending {
         if (nowMs >= retryMs && !rounds.isRunning(this)) {
             if (isDue) {
                 takeStock(store, nowMs);
+            } else if (!lost.isEmpty() && lost.getLast().url() == null) {
+                return mend(nowMs);
             } else if (!lost.isEmpty()) {
                 rounds.start(this, () -> mend(nowMs));
             }
@@ -73,6 +76,7 @@ final class Mending {
         }
         if (task.state() == Future.State.SUCCESS) {
             isDue = false;
+            failures = 0;
             lost.clear();
             if (title.files.findLost(task.resultNow())) {
                 source.files().filter(title.files::isLost).distinct().forEach(lost::add);
@@ -80,6 +84,8 @@ final class Mending {
         } else if (task.isDone()) {
             stocktaking = null;
             retryMs = nowMs + RETRY_MS;
+            // An earlier edition's keepers may stay away, and nothing is trimmed meanwhile.
+            isDue = ++failures < LiveBacklog.TRIES;
         }
     }
 

@@ -25,7 +25,8 @@ final class Sequel {
         String text = index.notes().get(TitleIndex.SEQUEL_NOTE + path);
         if (leap != null) {
             start = leap.start();
-            waiting = text != null ? text : index.playlists().get(path);
+            // The end may have been the index that the origins refused.
+            waiting = (text != null ? text : index.playlists().getOrDefault(path, "")).replace("#EXT-X-ENDLIST\n", "");
         } else if (text != null) {
             start = index.notes().getOrDefault(TitleIndex.START_NOTE + path, "");
             landing = PublishedNames.read(path, text).number(SEQUENCE);
