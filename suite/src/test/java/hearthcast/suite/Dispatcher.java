@@ -5,12 +5,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides which job starts next, and on which cores. It has no clock and no processes. Each kind goes longest first:
  *
  * <ul>
  *   <li>Jobs that are held to real time get cores of their own, out of a part that is set aside while any waits.
+ *   <li>One that needs more than can be set aside runs while nothing else does.
  *   <li>Jobs that only compute take what is left idle on any core, at a priority that yields to everything at once.
  *   <li>The rest share the other cores. One more starts whenever those have room, since how much a job needs varies too much to predict.
  * </ul>
@@ -30,14 +32,15 @@ final class Dispatcher {
 
     private final List<Integer> all;
     private final List<Integer> setAside;
-    private final boolean canPin;
     private final List<Job> waiting;
     private final List<Start> running = new ArrayList<>();
+
+    /** They still run, and have no claim on any core. */
+    private final List<Start> released = new ArrayList<>();
 
     /** Unless jobs can be pinned to cores, each that is held to real time runs alone. */
     Dispatcher(List<Job> jobs, List<Integer> cores, boolean canPin) {
         this.all = cores;
-        this.canPin = canPin;
         this.waiting = new ArrayList<>(jobs);
         waiting.sort(Comparator.comparingDouble(job -> -job.cost().wallS() * Math.max(1, job.ownCores())));
         this.setAside = all.subList(0, canPin ? fairShare(jobs) : 0);
@@ -51,7 +54,8 @@ final class Dispatcher {
     List<Start> poll(IntToDoubleFunction idleShare) {
         List<Start> starts = new ArrayList<>();
         double takenRoom = 0;
-        for (var jobs = waiting.iterator(); jobs.hasNext() && running.size() < SEATS; ) {
+        for (var jobs = waiting.iterator();
+                jobs.hasNext() && running.size() + released.size() < SEATS && !isMachineTaken(); ) {
             Job job = jobs.next();
             // Where nothing is set aside nothing is left idle, and a job that yields would outwait its timeout.
             boolean yields = job.lane().onlyComputes() && !setAside.isEmpty();
@@ -75,10 +79,21 @@ final class Dispatcher {
 
     void onEnded(Start start) {
         running.remove(start);
+        released.remove(start);
+    }
+
+    void onReleased(Start start) {
+        if (running.remove(start)) {
+            released.add(start);
+        }
     }
 
     boolean isDone() {
-        return waiting.isEmpty() && running.isEmpty();
+        return waiting.isEmpty() && running.isEmpty() && released.isEmpty();
+    }
+
+    private boolean isMachineTaken() {
+        return running.stream().anyMatch(start -> start.job().ownCores() > setAside.size());
     }
 
     /** Tests that are held to real time were seen to leave over half of their cores idle. */
@@ -87,10 +102,13 @@ final class Dispatcher {
     }
 
     private List<Integer> ownCores(Job job) {
+        if (job.ownCores() > setAside.size()) {
+            return running.isEmpty() && released.isEmpty() ? all : List.of();
+        }
         boolean doOthersWait = waiting.stream().anyMatch(other -> other.ownCores() == 0);
         List<Integer> free = new ArrayList<>(doOthersWait ? setAside : all);
         running.stream().filter(start -> !start.yields()).forEach(start -> free.removeAll(start.cores()));
-        int needed = canPin ? Math.min(job.ownCores(), all.size()) : all.size();
+        int needed = job.ownCores();
         return free.size() < needed ? List.of() : List.copyOf(free.subList(0, needed));
     }
 
@@ -116,23 +134,24 @@ final class Dispatcher {
 
     private int freeSeat() {
         return IntStream.rangeClosed(1, SEATS)
-                .filter(seat -> running.stream().noneMatch(start -> start.seat() == seat))
+                .filter(seat ->
+                        Stream.concat(running.stream(), released.stream()).noneMatch(start -> start.seat() == seat))
                 .findFirst()
                 .orElseThrow();
     }
 
-    /** As many cores as let both kinds end together. None, if the largest job would leave the others under a quarter. */
+    /** As many cores as let both kinds end together. The others keep at least a quarter. */
     private int fairShare(List<Job> jobs) {
         double ownS = 0;
         double sharedS = 0;
         int largest = 0;
-        for (Job job : jobs) {
+        int most = all.size() * 3 / 4;
+        for (Job job : jobs.stream().filter(job -> job.ownCores() <= most).toList()) {
             ownS += job.cost().wallS() * job.ownCores();
             sharedS += job.lane().equals(Lane.SHARED) ? job.cost().cpuS() : 0;
             largest = Math.max(largest, job.ownCores());
         }
-        int most = all.size() * 3 / 4;
         long share = Math.round(all.size() * ownS / Math.max(1, ownS + sharedS));
-        return largest > most ? 0 : Math.clamp(share, largest, most);
+        return Math.clamp(share, largest, most);
     }
 }

@@ -21,7 +21,7 @@ class DispatcherTest {
                     .mapToObj(n -> new Job(
                             "module" + n,
                             List.of(),
-                            List.of(Lane.SHARED, Lane.SHARED, Lane.SHARED, Lane.SPARE, Lane.own(4), Lane.own(16))
+                            List.of(Lane.SHARED, Lane.SHARED, Lane.SHARED, Lane.SPARE, Lane.own(4), Lane.WHOLE_MACHINE)
                                     .get(random.nextInt(6)),
                             new Cost(random.nextInt(100), random.nextInt(400))))
                     .toList();
@@ -37,7 +37,8 @@ class DispatcherTest {
                 for (Start own : running) {
                     if (own.job().ownCores() > 0) {
                         assertThat(own.cores())
-                                .hasSize(canPin ? Math.min(cores, own.job().ownCores()) : cores);
+                                .hasSizeGreaterThanOrEqualTo(
+                                        canPin ? Math.min(cores, own.job().ownCores()) : cores);
                         assertThat(running)
                                 .filteredOn(other -> !other.yields()
                                         && other.cores().stream().anyMatch(own.cores()::contains))

@@ -10,6 +10,8 @@ record Lane(int ownCores, boolean onlyComputes) {
     static final Lane SHARED = new Lane(0, false);
     static final Lane SPARE = new Lane(0, true);
 
+    static final Lane WHOLE_MACHINE = own(Short.MAX_VALUE);
+
     static Lane own(int cores) {
         return new Lane(cores, false);
     }

@@ -63,6 +63,11 @@ final class Launches {
         return Files.readAllLines(units).stream().map(Unit::parse).toList();
     }
 
+    /** A test that needs its cores no longer makes this exist. */
+    static Path signOfRelease(Path log) {
+        return Path.of(log + ".released").toAbsolutePath();
+    }
+
     /** A process that fails, or leaves a unit unaccounted for, has a failure among its results. */
     List<Result> run(Dispatcher.Start start, Path log) throws IOException, InterruptedException {
         Job job = start.job();
@@ -80,6 +85,8 @@ final class Launches {
         command.addAll(job.equals(Job.LINT) ? List.of("scripts/lint.sh") : java(job.module(), Worker.class, ids, ends));
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().put("HEARTHCAST_PORT_SHARE", start.seat() + "/" + Dispatcher.SEATS);
+        builder.environment()
+                .put("HEARTHCAST_TIMED_PART_OVER", signOfRelease(log).toString());
         int status = await(builder, log);
 
         List<Result> results = new ArrayList<>();

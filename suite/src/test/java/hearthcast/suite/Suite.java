@@ -114,12 +114,14 @@ final class Suite {
         Dispatcher dispatcher = new Dispatcher(jobs, Launches.cores(), Launches.canPin());
         CompletionService<Ended> ends = new ExecutorCompletionService<>(threads);
         List<Result> results = new ArrayList<>();
+        Map<Start, Path> logs = new LinkedHashMap<>();
         int started = 0;
         IdleMeter idle = new IdleMeter();
         int done = 0;
         while (!dispatcher.isDone()) {
             for (Start start : dispatcher.poll(idle.read())) {
                 Path log = Launches.LOGS.resolve(++started + ".log");
+                logs.put(start, log);
                 long startS = elapsedS();
                 ends.submit(() -> {
                     List<Result> its = launches.run(start, log);
@@ -127,9 +129,15 @@ final class Suite {
                 });
             }
             Thread.sleep(ROUND);
+            logs.forEach((start, log) -> {
+                if (Files.exists(Launches.signOfRelease(log))) {
+                    dispatcher.onReleased(start);
+                }
+            });
             for (Future<Ended> next = ends.poll(); next != null; next = ends.poll()) {
                 Ended ended = next.get();
                 dispatcher.onEnded(ended.start());
+                logs.remove(ended.start());
                 results.addAll(ended.results());
                 print(ended, ++done + " of " + jobs.size());
             }

@@ -23,7 +23,9 @@ record Unit(String id, String type, String method, boolean isTied, Lane lane) {
                 ? source.getMethodName()
                 : test.getDisplayName();
         Lane lane = Lane.SHARED;
-        if (tags.contains("real-time")) {
+        if (tags.contains("whole-machine")) {
+            lane = Lane.WHOLE_MACHINE;
+        } else if (tags.contains("real-time")) {
             lane = Lane.own(tags.stream()
                     .filter(tag -> tag.startsWith(CORES_TAG))
                     .mapToInt(tag -> Integer.parseInt(tag.substring(CORES_TAG.length())))

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 @Tag("real-time")
-@Tag("cores-6")
 class DrillCrashTest {
     @Test
     void aServerThatEndsByItselfFailsTheDrill(@TempDir Path folder) throws Exception {

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Tag("real-time")
-@Tag("cores-6")
+@Tag("cores-9")
 class DrillTest {
     private String scenario = "scenarios/drill/two-crashes.toml";
     private final StringWriter output = new StringWriter();
@@ -33,11 +33,17 @@ class DrillTest {
 
     @Test
     @Timeout(600)
-    @Tag("cores-16")
+    @Tag("whole-machine")
     void promisesHoldOnRealProcessesWhileASchedulerAndTheLedgersLeaderCrash() throws IOException {
         // Fixed, so that a more cautious default cannot lighten the test.
         int cores = Runtime.getRuntime().availableProcessors();
         int shrink = cores >= 9 ? 1 : cores >= 5 ? 2 : cores >= 3 ? 4 : 8;
+        // The drill saves this once its viewers have stopped. The promises hold under any load, so others may then
+        // start.
+        String sign = System.getenv("HEARTHCAST_TIMED_PART_OVER");
+        if (sign != null) {
+            Files.createSymbolicLink(Path.of(sign), folder.resolve("out/drill/logs/origin-0.json"));
+        }
         int status = drill("--shrink", Integer.toString(shrink));
 
         assertThat(status).as("%s (in %s)", output, folder).isZero();
