@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import java.util.LinkedHashMap;
 import hearthcast.BadInput;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.EditionStamps;
@@ -41,7 +42,24 @@ record CatalogMerge(CatalogEditor catalog, ServerSettings settings) {
         }
     }
 
-    void merge(List<StampedEdition> theirs, boolean winsTies) {
+    /** Returns the settings, which have the list of revoked homes. */
+    ServerSettings apply(Command.OfPages command) {
+        switch (command) {
+            case Command.MergeEditions(List<StampedEdition> editions, boolean winsTies) ->
+                merge(editions, winsTies);
+            case Command.MergeMarks(var marks) -> {
+                Map<String, Mark> ofNames = new HashMap<>();
+                Map<String, Mark> ofHomes = new LinkedHashMap<>();
+                marks.forEach(
+                        each -> (Revocations.isOne(each.what()) ? ofHomes : ofNames).put(each.what(), each.mark()));
+                merge(ofNames);
+                return ofHomes.isEmpty() ? settings : Revocations.merge(settings, catalog, ofHomes);
+            }
+        }
+        return settings;
+    }
+
+    private void merge(List<StampedEdition> theirs, boolean winsTies) {
         Set<String> names = new HashSet<>();
         Map<String, Belongings> told = new HashMap<>();
         List<StampedEdition> later = new ArrayList<>();
@@ -67,7 +85,7 @@ record CatalogMerge(CatalogEditor catalog, ServerSettings settings) {
     }
 
     /** Takes in tombstones, and what names without an edition own. */
-    void merge(Map<String, Mark> theirs) {
+    private void merge(Map<String, Mark> theirs) {
         theirs.forEach((what, mark) -> catalog.setMark(what, catalog.mark(what).orLater(mark)));
         Set<String> hashes = theirs.keySet().stream().map(NameMark::hashIn).collect(Collectors.toSet());
         if (!hashes.isEmpty()) {

@@ -251,8 +251,14 @@ final class ControlState implements StateMachine {
                     CatalogRules.require(stamp == 0, "control no longer takes this command");
                     settings = new OldRestores(losses).apply(command, before, titles, version);
                 }
-                case Command.Outrank(long era) -> settings = outrank(era, before, oldVersion, entry.atMs());
-                case Command.OfPages command -> settings = mergePages(command, before, titles);
+                case Command.Outrank(long theirs) -> {
+                    if (theirs >= Eras.of(before)) {
+                        Eras.Rise rise = new Eras.Rise(Eras.of(before), theirs, Eras.after(theirs, entry.atMs(), oldVersion));
+                        settings = rise.apply(before, oldVersion, titles);
+                        lastStamp = Math.max(rise.era(), rise.moved(lastStamp));
+                    }
+                }
+                case Command.OfPages command -> settings = new CatalogMerge(titles, before).apply(command);
                 case Command.MergeSettings(long seen, ServerSettings theirs) -> {
                     settings = SettingsMerge.of(before, oldVersion, theirs, seen, version);
                     followDefaultFallback(before, settings);
@@ -327,40 +333,6 @@ final class ControlState implements StateMachine {
         return Setting.stamped(before, after, command, stamp);
     }
 
-    /** Begins an era above theirs. Only one control runs at a time, so the commands of a restored one move up with it. */
-    private ServerSettings outrank(long theirs, ServerSettings settings, long version, long nowMs) {
-        DirectoryStamps stamps = settings.stamps().orElseThrow();
-        long ours = stamps.era();
-        if (theirs < ours) {
-            return settings;
-        }
-        long era = Eras.after(theirs, nowMs, version);
-        LongUnaryOperator moved = stamp -> ours > 0 && theirs > ours && stamp > ours ? stamp - ours + era : stamp;
-        titles.changeEveryStamp(moved);
-        titles.flush();
-        Map<String, Mark> marks = new HashMap<>(stamps.marks());
-        marks.replaceAll((_, mark) -> new Mark(moved.applyAsLong(mark.stamp()), mark.value()));
-        lastStamp = Math.max(era, moved.applyAsLong(lastStamp));
-        return settings.with(stamps.inEra(era, version).withMarks(marks));
-    }
-
-    private static ServerSettings mergePages(Command.OfPages command, ServerSettings settings, CatalogEditor catalog) {
-        CatalogMerge merge = new CatalogMerge(catalog, settings);
-        switch (command) {
-            case Command.MergeEditions(List<StampedEdition> editions, boolean winsTies) ->
-                merge.merge(editions, winsTies);
-            case Command.MergeMarks(var marks) -> {
-                Map<String, Mark> ofNames = new HashMap<>();
-                Map<String, Mark> ofHomes = new LinkedHashMap<>();
-                marks.forEach(
-                        each -> (Revocations.isOne(each.what()) ? ofHomes : ofNames).put(each.what(), each.mark()));
-                merge.merge(ofNames);
-                return ofHomes.isEmpty() ? settings : Revocations.merge(settings, catalog, ofHomes);
-            }
-        }
-        return settings;
-    }
-
     private void followDefaultFallback(ServerSettings before, ServerSettings after) {
         if (Setting.DEFAULT_FALLBACK.stampIn(after) > Setting.DEFAULT_FALLBACK.stampIn(before)) {
             new CatalogMerge(titles, after).settle(Set.copyOf(titles.named().keySet()));
@@ -392,7 +364,7 @@ final class ControlState implements StateMachine {
             }
             case Command.OfPages command -> {
                 CatalogEditor known = new CatalogEditor(was.pages, image.nextTitle);
-                ServerSettings settings = mergePages(command, was.settings, known);
+                ServerSettings settings = new CatalogMerge(known, was.settings).apply(command);
                 backup = image.with(new View(was.version, settings, known.pages()), known.nextId());
             }
             case Command.Note(long version, List<String> changed) ->

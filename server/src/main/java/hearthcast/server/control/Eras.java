@@ -1,5 +1,8 @@
 package hearthcast.server.control;
 
+import hearthcast.client.directory.Mark;
+import java.util.HashMap;
+import java.util.Map;
 import hearthcast.client.directory.DirectoryStamps;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.protocol.Scatter;
@@ -14,6 +17,25 @@ final class Eras {
 
     /** The year 2100, which leaves room for 192 million more restores. */
     private static final long LAST_SECOND = 4_102_444_800L;
+
+    /**
+     * Begins an era above that of another copy. Only one control runs at a time, so the commands of one that was restored are later
+     * than any in that copy, and their stamps move up too.
+     */
+    record Rise(long ours, long theirs, long era) {
+        long moved(long stamp) {
+            return ours > 0 && theirs > ours && stamp > ours ? stamp - ours + era : stamp;
+        }
+
+        ServerSettings apply(ServerSettings settings, long version, CatalogEditor catalog) {
+            catalog.changeEveryStamp(this::moved);
+            catalog.flush();
+            DirectoryStamps stamps = settings.stamps().orElseThrow();
+            Map<String, Mark> marks = new HashMap<>(stamps.marks());
+            marks.replaceAll((_, mark) -> new Mark(moved(mark.stamp()), mark.value()));
+            return settings.with(stamps.inEra(era, version).withMarks(marks));
+        }
+    }
 
     private Eras() {}
 

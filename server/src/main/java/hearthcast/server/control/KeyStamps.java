@@ -32,8 +32,10 @@ final class KeyStamps {
     /** The last command of any kind. */
     private static final String CHANGED = "epochs";
 
-    /** When a key was prepared, and then when its epoch began. */
+    /** When a key was prepared, and then, with the value {@link #USED}, when its epoch began. */
     private static final String BEGUN = "begun ";
+
+    private static final String USED = "used";
 
     /** Its value is the time in ms, which is negative if the key lets no home back in. */
     private static final String RETIRED = "retired ";
@@ -52,7 +54,7 @@ final class KeyStamps {
         Mark now = new Mark(stamp);
         switch (command) {
             case Command.PrepareEpoch(Key master) -> marks.put(markOf(BEGUN, master), now);
-            case Command.UseEpoch _ -> marks.put(markOf(BEGUN, inUse(after)), now);
+            case Command.UseEpoch _ -> marks.put(markOf(BEGUN, inUse(after)), new Mark(stamp, USED));
             case Command.RetireRoutinely _, Command.RetireKeepingReceipts _ ->
                 after.retired()
                         .forEach(key -> marks.putIfAbsent(
@@ -109,8 +111,14 @@ final class KeyStamps {
     private static AdmissionKeys retiring(AdmissionKeys keys, AdmissionKeys other, DirectoryStamps stamps) {
         Map<Integer, Key> all = byEpoch(keys);
         Collection<Key> others = byEpoch(other).values();
+        long theft = stamps.of(THEFT);
+        // A theft spares only the key that had begun last, in whichever copy. Keys without stamps go by their successors.
+        long spared = stamps.marks().values().stream()
+                .filter(mark -> mark.value().equals(USED) && mark.stamp() < theft)
+                .mapToLong(Mark::stamp)
+                .max()
+                .orElse(0);
         BiPredicate<Integer, Key> isDropped = (epoch, key) -> {
-            // A theft covers every key whose successor had begun by then, also in a copy that control had not heard.
             Key successor = epoch == keys.nextEpoch() ? key : all.get((epoch + 1) % Keyring.EPOCHS);
             boolean wasDroppedUnstamped = stamps.of(markOf(BEGUN, key)) == 0
                     && stamps.of(markOf(RETIRED, key)) == 0
@@ -118,7 +126,8 @@ final class KeyStamps {
                     && !others.contains(key);
             return epoch != keys.epoch()
                     && (stamps.of(markOf(STOLEN, key)) > 0
-                            || (successor == null ? 0 : stamps.of(markOf(BEGUN, successor))) < stamps.of(THEFT)
+                            || (successor == null ? 0 : stamps.of(markOf(BEGUN, successor))) < theft
+                            || stamps.of(markOf(BEGUN, key)) < spared
                             || wasDroppedUnstamped);
         };
         List<RetiredKey> retired = new ArrayList<>(keys.retired());

@@ -94,6 +94,7 @@ final class LastCommands {
             }
         });
         known.retired().forEach(key -> stolen.add(key.master()));
+        stolen.addAll(used.subList(0, used.size() - 1));
     }
 
     void assertInForce(View view, List<Long> homes) {

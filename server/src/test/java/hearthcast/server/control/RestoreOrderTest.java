@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.directory.CatalogPage;
@@ -37,19 +39,7 @@ class RestoreOrderTest {
 
     @Property(seed = "3", tries = 30, shrinking = ShrinkingMode.OFF)
     void anyOrderOfMergesGivesTheSameDirectoryWhateverTheCalendar(@ForAll long seed, @ForAll Calendar calendar) {
-        ControlHistory one = new ControlHistory(seed, calendar);
-        ControlHistory other = new ControlHistory(seed, calendar);
-        one.live(STEPS);
-        other.live(STEPS);
-        // A running control knows that it is the latest. Once it too is only a copy, a blind restore goes by the
-        // calendar.
-        one.restore();
-        other.restore();
-
-        one.mergeAll(new Random(seed + 1));
-        other.mergeAll(new Random(seed + 2));
-
-        assertThat(LastCommands.shown(one.view(), one.homes)).isEqualTo(LastCommands.shown(other.view(), other.homes));
+        assertOrdersAgree(seed, calendar, seed);
     }
 
     @Property(seed = "4", tries = 30, shrinking = ShrinkingMode.OFF)
@@ -62,6 +52,13 @@ class RestoreOrderTest {
         history.comeAllBack();
 
         history.all.assertInForceSinceRestore(history.view(), history.homes);
+    }
+
+    /** Two lines of restores each begin an epoch after the first key, and a third retires stolen keys in between. */
+    @ParameterizedTest
+    @ValueSource(longs = {207, 467})
+    void alsoWhereATheftCoversAKeyThatAnotherLineStillAccepts(long seed) {
+        assertOrdersAgree(seed, Calendar.WRONG_AND_BLIND, 0);
     }
 
     /** It fails for a new setting, until that has its line in {@link Setting#ALL}. */
@@ -93,6 +90,22 @@ class RestoreOrderTest {
                 .isEqualTo(Listing.sign(1, view.settings(), ofTitles, key, null)
                         .head()
                         .root());
+    }
+
+    private static void assertOrdersAgree(long seed, Calendar calendar, long orders) {
+        ControlHistory one = new ControlHistory(seed, calendar);
+        ControlHistory other = new ControlHistory(seed, calendar);
+        one.live(STEPS);
+        other.live(STEPS);
+        // A running control knows that it is the latest. Once it too is only a copy, a blind restore goes by the
+        // calendar.
+        one.restore();
+        other.restore();
+
+        one.mergeAll(new Random(orders + 1));
+        other.mergeAll(new Random(orders + 2));
+
+        assertThat(LastCommands.shown(one.view(), one.homes)).isEqualTo(LastCommands.shown(other.view(), other.homes));
     }
 
     private static void assertLastCommandsStand(long seed, Calendar calendar) {
