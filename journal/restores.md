@@ -14,7 +14,7 @@ At the end it merges all copies in a random order, and compares the result with 
 | 20 | 31 | 16 |
 | 60 | 148 | 66 |
 
-With stamps none is wrong, and no two orders differ.
+With stamps none is wrong, and no two orders differ. BIG
 
 ## Design
 
@@ -62,10 +62,17 @@ Only the chosen ones were built.
 
 A command that sets what was already so now makes a new version, since it leaves a stamp.
 
-## A wrong guess
+## Wrong guesses
 
 I expected any order of merges to agree under any calendar. The test found a history where it does not. A running control that meets a later era knows that the calendar went back, since only one control runs at a time, and moves its own stamps above.
 If it is lost first, nothing tells the two eras apart but the calendar. Dropping that move would make all orders agree, on the wrong answer, so it stays.
+
+I also took a theft to cover a key if that key's successor, in the winning copy, had begun before it. In 2 of 1,800 histories the order then mattered, since the successor depends on which copy wins. It now goes by the keys of every copy.
+
+## On real processes
+
+A cluster of 0.6.0 was upgraded a replica at a time, with a publish and a setting at each step, and each release leading once. The replicas stayed level, and stamps began with the third. A backup of 0.6.0 was restored among servers of 0.6.0, and the catalogue stayed as it was.
+Then the older, the newer and again the older backup were restored, with all directories but one lost and that server away. When it returned, the last command on each title, setting and box was in force.
 
 ## An origin that nobody in reach knows
 

@@ -1,6 +1,5 @@
 package hearthcast.server.control;
 
-import java.util.LinkedHashMap;
 import hearthcast.BadInput;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.EditionStamps;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,8 +45,7 @@ record CatalogMerge(CatalogEditor catalog, ServerSettings settings) {
     /** Returns the settings, which have the list of revoked homes. */
     ServerSettings apply(Command.OfPages command) {
         switch (command) {
-            case Command.MergeEditions(List<StampedEdition> editions, boolean winsTies) ->
-                merge(editions, winsTies);
+            case Command.MergeEditions(List<StampedEdition> editions, boolean winsTies) -> merge(editions, winsTies);
             case Command.MergeMarks(var marks) -> {
                 Map<String, Mark> ofNames = new HashMap<>();
                 Map<String, Mark> ofHomes = new LinkedHashMap<>();

@@ -9,14 +9,12 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.DirectoryStamps;
-import hearthcast.client.directory.Mark;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.raft.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -253,7 +250,8 @@ final class ControlState implements StateMachine {
                 }
                 case Command.Outrank(long theirs) -> {
                     if (theirs >= Eras.of(before)) {
-                        Eras.Rise rise = new Eras.Rise(Eras.of(before), theirs, Eras.after(theirs, entry.atMs(), oldVersion));
+                        Eras.Rise rise =
+                                new Eras.Rise(Eras.of(before), theirs, Eras.after(theirs, entry.atMs(), oldVersion));
                         settings = rise.apply(before, oldVersion, titles);
                         lastStamp = Math.max(rise.era(), rise.moved(lastStamp));
                     }

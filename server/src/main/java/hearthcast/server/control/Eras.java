@@ -1,11 +1,11 @@
 package hearthcast.server.control;
 
-import hearthcast.client.directory.Mark;
-import java.util.HashMap;
-import java.util.Map;
 import hearthcast.client.directory.DirectoryStamps;
+import hearthcast.client.directory.Mark;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.protocol.Scatter;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Where stamps go on after a restore. An era is a second of the calendar, or the one after the last era that control knows of, if

@@ -112,7 +112,8 @@ final class KeyStamps {
         Map<Integer, Key> all = byEpoch(keys);
         Collection<Key> others = byEpoch(other).values();
         long theft = stamps.of(THEFT);
-        // A theft spares only the key that had begun last, in whichever copy. Keys without stamps go by their successors.
+        // A theft spares only the key that had begun last, in whichever copy. Keys without stamps go by their
+        // successors.
         long spared = stamps.marks().values().stream()
                 .filter(mark -> mark.value().equals(USED) && mark.stamp() < theft)
                 .mapToLong(Mark::stamp)

@@ -61,6 +61,9 @@ class RestoreAddedServersTest extends RestoreFixture {
         Files.writeString(cluster.dir().specFile(), ClusterFile.write(added));
         cluster.restoreControl(backup);
         control.resume(STATED_CAP);
+        assertThat(control.listing().settings().cap().shares())
+                .as("while most witnesses are silent")
+                .allMatch(share -> share.granted() == 0);
         cluster.followAll(running);
         eventually("the others confirm", () -> {
             ServerSettings now = control.listing().settings();
