@@ -87,7 +87,7 @@ final class TwoOrigins implements AutoCloseable {
             Files.delete(dir.dataDir(server).resolve("directory.json"));
         }
         cluster.restoreControl(backup);
-        control.resume(dir.spec().capBytesPerS());
+        control.resume(dir.spec().capBytesPerS(), true);
         scheduling = SchedulerProcess.start(dir, scheduler, dir.dataDir(scheduler), Wiring.DIRECT);
     }
 
