@@ -14,7 +14,7 @@ At the end it merges all copies in a random order, and compares the result with 
 | 20 | 31 | 16 |
 | 60 | 148 | 66 |
 
-With stamps none is wrong, and no two orders differ. BIG
+With stamps, none of 600 histories of 60 steps is wrong, and no two orders differ. The same holds for 600 whose calendar leaps by up to a day either way at each restore.
 
 ## Design
 

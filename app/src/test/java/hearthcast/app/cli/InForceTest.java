@@ -209,11 +209,17 @@ class InForceTest {
 
     @Test
     void soDoesASetThatGivesTheCapToo() throws IOException {
-        standInForAScheduler(0, 0);
-        String cap = Mbps.format(cluster.control().listing().settings().cap().bytesPerS())
+        // Another test lowers the shared cluster's cap, which no origin confirms.
+        TestCluster own = running.add(new TestCluster(
+                temp.resolve("settled"),
+                TestCluster.builder().region("south", 1, 1, Region.UNLIMITED).build()));
+        standInForAScheduler(own, 0, 0);
+        String cap = Mbps.format(own.control().listing().settings().cap().bytesPerS())
                 .replace(",", "");
 
-        Program set = run("set --share-percent 100 --allow-silent --cap-mbps " + cap);
+        Program set = Program.hearthcast(("set --share-percent 100 --allow-silent --cap-mbps " + cap + " --cluster "
+                        + own.dir().path())
+                .split(" "));
 
         assertThat(set.status()).isOne();
         assertThat(set.err()).contains("homes of scheduler-south-0");
@@ -391,10 +397,14 @@ class InForceTest {
     }
 
     private void standInForAScheduler(long atWatchers, long missed) throws IOException {
-        Server scheduler = dir.spec().regions().getLast().schedulers().getFirst();
-        AdminServer admin = running.add(AdminServer.start(dir, scheduler));
+        standInForAScheduler(cluster, atWatchers, missed);
+    }
+
+    private void standInForAScheduler(TestCluster of, long atWatchers, long missed) throws IOException {
+        Server scheduler = of.dir().spec().regions().getLast().schedulers().getFirst();
+        AdminServer admin = running.add(AdminServer.start(of.dir(), scheduler));
         admin.metrics().gauge("directory_version", "Control's.", () ->
-                (double) assertDoesNotThrow(() -> cluster.control().listing().version()));
+                (double) assertDoesNotThrow(() -> of.control().listing().version()));
         admin.metrics().gauge("directory_version_at_watchers", "Stuck.", () -> (double) atWatchers);
         admin.metrics().gauge("directory_version_missed", "Stuck.", () -> (double) missed);
         admin.ready();
