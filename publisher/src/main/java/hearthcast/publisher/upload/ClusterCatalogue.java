@@ -217,9 +217,10 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     @Override
     public void list(Title title, Predecessor after) throws IOException {
-        if (after.equals(Predecessor.NONE)) {
+        Listing now = after.equals(Predecessor.NONE) ? listingNow() : null;
+        if (now != null && !now.settings().hasStamps()) {
             // A replica of 0.6.0 would refuse that, so the name is only looked at, at the last moment.
-            Title current = listingNow().titleNamed(title.name());
+            Title current = now.titleNamed(title.name());
             if (current != null && current.id() != title.id()) {
                 throw new Superseded();
             }

@@ -212,12 +212,15 @@ final class CatalogRules {
     /** Also true once it is listed, since the answer may have been lost. */
     boolean mayFollow(Title title, Predecessor expected) {
         Title current = catalog.named().get(title.name());
+        if (current == null) {
+            // A replica of 0.6.0 refuses it, so all do until they give stamps.
+            return stamp != 0 && expected.equals(Predecessor.NONE);
+        }
         Publication publication =
                 catalog.page(expected.edition()).publications().get(expected.edition());
-        return current != null
-                && (current.id() == title.id()
+        return current.id() == title.id()
                         || (current.id() == expected.edition()
-                                && (publication == null || publication.standbys() <= expected.mostStandbys())));
+                                && (publication == null || publication.standbys() <= expected.mostStandbys()));
     }
 
     /** Whether this id is that of a takeover's draft, which may only carry on a channel that is published. */

@@ -78,6 +78,16 @@ class ControlStateTest {
     }
 
     @Test
+    void ofTwoEditionsThatExpectAFreeNameOnlyTheFirstIsListed() {
+        Command first = new Command.Publish(title(begin("tv", ""), "tv"), Optional.of(Predecessor.NONE));
+        Command second = new Command.Publish(title(begin("tv", ""), "tv"), Optional.of(Predecessor.NONE));
+
+        assertThat(run(first).refusal()).isEmpty();
+        assertThat(run(second).refusal()).endsWith(Predecessor.CHANGED);
+        assertThat(run(first).refusal()).as("its answer may have been lost").isEmpty();
+    }
+
+    @Test
     void aNewEditionReplacesTheOldInOneStepAndKeepsItsAudience() {
         run(new Command.Allocate(2));
         run(new Command.Publish(title(0, "film")));
