@@ -80,7 +80,7 @@ final class OriginCalls {
     /** A past keeper would otherwise be left with the last copy of what has long left the window. */
     List<Server> mayHold(int title) {
         long kept = Keepers.bits(keepers(title)) | everKept.getOrDefault(title, 0L);
-        return watch.allReadThrough() ? among(kept) : watch.all();
+        return among(kept);
     }
 
     List<Server> among(long bits) {

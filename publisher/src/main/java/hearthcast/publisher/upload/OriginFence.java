@@ -162,7 +162,7 @@ public final class OriginFence {
             if (isOvertaken(refusal)) {
                 throw new Superseded();
             }
-            return List.of(); // An origin of an earlier version has no fence.
+            return List.of();
         } catch (IOException e) {
             if (circle.size() == watch.all().size() || !watch.anyAnswers(watch.all())) {
                 throw e;

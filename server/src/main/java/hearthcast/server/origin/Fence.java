@@ -53,7 +53,7 @@ public final class Fence {
      *
      * @param origins how many there are, by its directory
      * @param newest the last key of each track
-     * @param circle as {@link Keepers#bits}; 0 from an origin of 0.4.0, for which it is all of them
+     * @param circle as {@link Keepers#bits}; 0 if it has not heard of the edition, and then any origin may be in it
      * @param runs see {@link #runs}
      * @param started like {@code retired}, from the {@link Roll} of its last index, if that was of this term
      */

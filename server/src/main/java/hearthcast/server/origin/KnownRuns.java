@@ -66,7 +66,6 @@ public final class KnownRuns {
         return (bits(known.keySet()) & circle & ~bits(answering)) == 0 ? Verdict.UNBROKEN : Verdict.OPEN;
     }
 
-    /** An origin of 0.5.0 names no runs. */
     private static boolean follows(List<Long> later, List<Long> earlier) {
         return !earlier.isEmpty() && later.contains(earlier.getFirst());
     }

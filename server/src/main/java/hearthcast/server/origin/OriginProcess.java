@@ -131,7 +131,7 @@ public final class OriginProcess implements AutoCloseable {
         disk = store.disk();
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), me, () -> othersThan(me)));
         OtherOrigins peers = new OtherOrigins(watch);
-        own = new OwnChannels(me, () -> directory.spec().origins(), watch);
+        own = new OwnChannels(me, () -> directory.spec().origins());
         channels.serve(admin, own, peers, () -> directory.listing().titles());
         LinkRepair links = new LinkRepair(store, directory::listing, peers);
         repair = new Repair(

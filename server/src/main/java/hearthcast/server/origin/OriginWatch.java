@@ -63,7 +63,7 @@ public final class OriginWatch implements AutoCloseable {
      * @param relinked changes whenever its links or headers change and some other origin's may not have
      * @param stuck whether its disk has stopped answering
      * @param writeMs see {@link DiskWatch#writeMs}
-     * @param readsThrough whether it serves live editions that it does not keep
+     * @param readsThrough always true, or origins and publishers of 0.6.0 would have every origin keep every channel
      * @param frozen the ids of those that it keeps and that stand still
      * @param incomplete the ids of those that it keeps and lacks some of
      * @param idle whether it has no share of the cap, as when it is cut off from the other servers
@@ -81,11 +81,8 @@ public final class OriginWatch implements AutoCloseable {
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> runs) {
         Standing(long lacking, long unshared, long relinked, boolean stuck, long writeMs) {
-            this(lacking, unshared, relinked, stuck, writeMs, false, List.of(), List.of(), false, List.of());
+            this(lacking, unshared, relinked, stuck, writeMs, true, List.of(), List.of(), false, List.of());
         }
-
-        /** What an origin of an earlier version has for {@code relinked}. */
-        static final long NOT_KEPT = 0;
     }
 
     /** The first and last of an origin's unbroken run of like probes. */
@@ -146,18 +143,14 @@ public final class OriginWatch implements AutoCloseable {
         return all().stream().filter(origin -> !isSilent(origin)).toList();
     }
 
-    /** These are needed, so any that was unwell or of an earlier version is probed in the next round. */
+    /** These are needed, so any that was unwell is probed in the next round. */
     public void need(List<Server> needed) {
         for (Server origin : needed) {
             Standing last = standings.get(origin);
-            if (last == null || last.stuck || !last.readsThrough || last.writeMs > DOUBT_AFTER.toMillis()) {
+            if (last == null || last.stuck || last.writeMs > DOUBT_AFTER.toMillis()) {
                 doubted.add(origin);
             }
         }
-    }
-
-    public boolean allReadThrough() {
-        return standings.values().stream().allMatch(Standing::readsThrough);
     }
 
     public boolean isSilent(Server origin) {

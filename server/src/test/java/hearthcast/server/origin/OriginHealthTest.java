@@ -65,10 +65,4 @@ class OriginHealthTest {
             eventually("it is cleared", () -> chores.problem() == null);
         }
     }
-
-    @Test
-    void anOriginOfAnEarlierVersionIsNotStuck() {
-        assertThat(Json.MAPPER.readValue("{\"lacking\":1,\"unshared\":2,\"relinked\":3}", OriginWatch.Standing.class))
-                .isEqualTo(new OriginWatch.Standing(1, 2, 3, false, 0));
-    }
 }
