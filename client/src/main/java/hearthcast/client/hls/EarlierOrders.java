@@ -141,9 +141,10 @@ final class EarlierOrders {
         return stretches;
     }
 
-    /** Whether {@link #of} leaves out no segment that the track's rendition repeats, or shares with another. */
-    static boolean isSure(TitleIndex index, int track, List<Segment> own) throws IOException {
-        if (own.isEmpty() || index.playlists().containsKey(TitleIndex.EARLIER_ORDERS + track)) {
+    /** Whether {@link #of} leaves out no segment that the rendition of these repeats, or shares with another. */
+    static boolean isSure(TitleIndex index, List<Segment> own) throws IOException {
+        // 0.4.0 stated every order that was not the track's own. An index that states none may be older.
+        if (own.isEmpty() || index.manifests().size() < index.playlists().size()) {
             return true;
         }
         List<List<Segment>> orders = listedOrders(index, own);

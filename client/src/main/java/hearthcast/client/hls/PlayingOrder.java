@@ -35,7 +35,7 @@ public final class PlayingOrder {
     private static boolean isKnown(Title title, TitleIndex index, int track) throws IOException {
         return track < TrackLayout.FIRST_MEDIA_TRACK
                 || index.orders().containsKey(track)
-                || EarlierOrders.isSure(index, track, own(title, track));
+                || EarlierOrders.isSure(index, own(title, track));
     }
 
     /**
