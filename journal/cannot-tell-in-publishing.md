@@ -23,7 +23,7 @@ Writing the test showed a second way to withhold a file: status 200 with a page,
 | Rule for an answer under 4 KiB, beside four transport streams | Result |
 |---|---|
 | It must fit whole packets (0.6.0) | Passes one size of whole blocks in twelve, and any size where the segments are all equal |
-| Refuse all | Also refuses a last segment of one frame, and silence: two seconds of it are about 15 packets |
+| Refuse all | Also refuses a last segment of one frame, and silence: ffmpeg puts two seconds of it in 2,632 bytes |
 | **It must be large enough for its duration** | Chosen. It needs half the least rate so far, or a sixteenth if it is short. Where the manifest says that there are no pictures, the rate is that of silence. |
 
 **Left.** A longer message; any in MP4, where a still picture takes a few bytes; and one of silence's size in a rendition of sound. Silence in a lone playlist of sound is now refused, since nothing says that it has no pictures.
@@ -52,6 +52,13 @@ An index of 0.4.0 lists each segment once, so the library left out those that an
 | **`migrate --titles` writes the package out, and publishes it as any other** | Chosen. It lists the result only if that has every file, and the name still leads to the old edition. |
 
 Playlists that disagree on a track's order had the same wrong answer, and are refused too.
+
+## What stays
+
+**Mirrors hide a run's last segment.** The publisher looked for it after a restart only once it had seen a mirror lag, so a channel's first restart lost it needlessly. Now every fetched restart gets five looks, which delays it by half a second.
+If none names it, the source gave the same answers as one whose encoder died before listing it. A guessed name could be a half-written file or an earlier run's, and would be signed.
+
+**A file grows after the next was published.** A track's segments are signed and numbered in order, so its rest has no place among them. Gateways get it from the index. Any wait can be outlasted, and staying one segment behind on every channel would cost all viewers that much delay for sources that break their contract. Nothing was changed.
 
 ## Steering among the operator's CDNs
 

@@ -43,9 +43,9 @@ class MessagesTest extends CdnStage {
         oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(packets).length, sizesVary);
     }
 
-    /** ffmpeg puts two seconds of silence in 15 packets. */
+    /** ffmpeg puts two seconds of silence in 14 packets. */
     @ParameterizedTest
-    @CsvSource({"v.m3u8, 0.04, 3", "a.m3u8, 2, 15"})
+    @CsvSource({"v.m3u8, 0.04, 3", "a.m3u8, 2, 14"})
     void aSmallSegmentIsNoMessageIfItIsOneFrameOrSilence(String playlist, String seconds, int packets)
             throws Exception {
         String key = "#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n";

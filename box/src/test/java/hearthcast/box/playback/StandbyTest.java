@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a waiting publisher may take from its encoder, and which faults a publisher outlasts. */
 class StandbyTest extends ChannelStage {
@@ -376,16 +375,14 @@ class StandbyTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a file without framing looks finished, and the next is on the track",
-            withExceptions = AssertionError.class)
-    void whatAFileGainsAfterTheNextWasTakenIsOnItsTrack() throws Exception {
+    void whatAFileGainsAfterTheNextWasTakenNeverLandsAmongLaterSegments() throws Exception {
         start(encoder, "top.m3u8", false);
         encodeFrom(0, 3);
         grow("900-1.m4s");
-        encodeFrom(3, 6);
+        encodeFrom(3, 7);
 
-        assertThat(String.join("", track(2).values())).contains("a 900 1+a 900 2");
+        assertThat(track(2).values()).startsWith("a 900 0", "a 900 1", "a 900 2", "a 900 3", "a 900 4", "a 900 5");
+        assertThat(cluster.text("tv/900-1.m4s")).isEqualTo("a 900 1+");
     }
 
     private void grow(String file) throws IOException {

@@ -80,6 +80,9 @@ final class LivePlaylist {
     private static final int MIRROR_LOOKS = 10;
 
     private static final long SEEK_EVERY_MS = 100;
+
+    /** Where no mirror has been seen to lag. So many looks miss the other of two once in 16, and delay a restart that little. */
+    private static final long FIRST_SEEK_MS = 5 * SEEK_EVERY_MS;
     /** Within the time for which a gateway holds a request. */
     private static final long SHOW_PAST_MS = 4000;
 
@@ -254,7 +257,7 @@ final class LivePlaylist {
         isTaking |= takes;
         file.moveTo(entrance);
         long mirrorsEveryMs = Math.max(SEEK_EVERY_MS, seeksOldRun(nowMs) ? 0 : segmentMs / MIRROR_LOOKS);
-        boolean looksOften = title.hasMirrors && (seeksOldRun(nowMs) || (!ended && file.problem() == null));
+        boolean looksOften = seeksOldRun(nowMs) || (title.hasMirrors && !ended && file.problem() == null);
         if (isHurried || (looksOften && nowMs - file.askedMs() >= mirrorsEveryMs)) {
             isHurried = false;
             file.hurry();
@@ -354,7 +357,9 @@ final class LivePlaylist {
 
     /** For a while after a restart, another mirror may list last segments of the run before that this one never did. */
     private boolean seeksOldRun(long nowMs) {
-        return title.hasMirrors && isTaking && restartSeenMs <= nowMs && nowMs - restartSeenMs < segmentMs;
+        long forMs =
+                title.hasMirrors ? segmentMs : file.isFetched() && !adopted ? Math.min(segmentMs, FIRST_SEEK_MS) : 0;
+        return isTaking && restartSeenMs <= nowMs && nowMs - restartSeenMs < forMs;
     }
 
     private boolean isOfType(String type) {

@@ -219,8 +219,8 @@ final class CatalogRules {
         Publication publication =
                 catalog.page(expected.edition()).publications().get(expected.edition());
         return current.id() == title.id()
-                        || (current.id() == expected.edition()
-                                && (publication == null || publication.standbys() <= expected.mostStandbys()));
+                || (current.id() == expected.edition()
+                        && (publication == null || publication.standbys() <= expected.mostStandbys()));
     }
 
     /** Whether this id is that of a takeover's draft, which may only carry on a channel that is published. */
