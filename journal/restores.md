@@ -60,6 +60,9 @@ Only the chosen ones were built.
 `LostNotes` and `CatalogRecall` are gone. The rules that 0.6.0 applied inside its log cannot go, since a replica that is upgraded alone must replay them to the same bytes: they are in `OldRestores` and its three parts, and nothing new calls them.
 125 logs that 0.6.0's classes made of such histories hold that.
 
+With 200,000 titles and 150,000 revocations, the marks are 0.5 MB of a server's 4.4 MB directory. Merging all of that into an empty backup took 252 entries and 39 s, and one default fallback 3 s, on two cores of a machine with a load of about 200.
+The pages came out equal. Boxes that one command revoked came out in another order.
+
 A command that sets what was already so now makes a new version, since it leaves a stamp.
 
 ## Wrong guesses
@@ -67,7 +70,7 @@ A command that sets what was already so now makes a new version, since it leaves
 I expected any order of merges to agree under any calendar. The test found a history where it does not. A running control that meets a later era knows that the calendar went back, since only one control runs at a time, and moves its own stamps above.
 If it is lost first, nothing tells the two eras apart but the calendar. Dropping that move would make all orders agree, on the wrong answer, so it stays.
 
-I also took a theft to cover a key if that key's successor, in the winning copy, had begun before it. In 2 of 1,800 histories the order then mattered, since the successor depends on which copy wins. It now goes by the keys of every copy.
+I also took a theft to cover a key if that key's successor, in the winning copy, had begun before it. In 2 of 1,800 histories the order then mattered, since the successor depends on which copy wins. It now goes by the keys of every copy, and the 600 with blind restores agree too.
 
 ## On real processes
 
