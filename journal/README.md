@@ -89,6 +89,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Origins' shares of the cap as leases](leases-on-the-cap.md)
 - [The directory under the cap](directory-under-the-cap.md)
+- [Servers reserve egress before they send](reserving-egress.md)
 - [An origin that is short of CPU](origin-speed.md)
 - [Bytes in flight at an origin](origin-intake.md)
 - [Origins: one upload, and repair from each other](origin-repair.md)

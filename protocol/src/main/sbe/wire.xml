@@ -352,7 +352,7 @@
     <field name="shard" id="2" type="int64" description="Its address in the directory, which is where the answer goes."/>
     <field name="origin" id="3" type="uint8" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
     <field name="unheralded" id="4" type="uint8" description="1 if no Herald has reached it lately. Shards of 0.4.0 leave it out, and understand none."/>
-    <field name="placementBytesPerS" id="5" type="int32" description="This origin's part of what the shard has lately sent homes. Shards of 0.5.0 leave it out."/>
+    <field name="placementBytesPerS" id="5" type="int32" description="This origin's part of what the shard has lately sent homes. It counts only if one of the two is of 0.6.0. Shards of 0.5.0 leave it out."/>
   </sbe:message>
   <sbe:message name="Capacity" id="24" description="What an origin can send.">
     <field name="stampUs" id="1" type="int64"/>
@@ -362,6 +362,27 @@
     <field name="spareBytesPerS" id="5" type="int64"/>
     <field name="shards" id="6" type="int32" description="How many it hears from."/>
     <field name="down" id="7" type="int64" description="Bit n is set if shard n of this one's region has fallen silent."/>
+    <field name="reserves" id="8" type="uint8" description="1, since it answers Reserve. Origins of 0.6.0 leave it out."/>
+  </sbe:message>
+  <sbe:message name="Reserve" id="130" description="A shard, or a replica of control or the ledger, asks an origin for room under the cap.">
+    <field name="sender" id="1" type="int64" description="A shard's address in the directory, or a replica's number below zero."/>
+    <field name="run" id="2" type="int64" description="Drawn at the sender's start."/>
+    <field name="origin" id="3" type="int64" description="As the sender knows it. The answer may come from another address."/>
+    <field name="stampUs" id="4" type="int64" description="The grant is timed from it."/>
+    <field name="token" id="5" type="int64" description="The origin's last. The loan is timed from it."/>
+    <field name="lentBytesPerS" id="6" type="int64" description="Of its floor."/>
+    <field name="wantedBytesPerS" id="7" type="int64"/>
+    <field name="heldBytesPerS" id="8" type="int64" description="The most that this origin has lately granted it."/>
+  </sbe:message>
+  <sbe:message name="Reserved" id="131" description="The origin has made room. The first four fields are the request's.">
+    <field name="run" id="1" type="int64"/>
+    <field name="origin" id="2" type="int64"/>
+    <field name="stampUs" id="3" type="int64"/>
+    <field name="lentBytesPerS" id="4" type="int64"/>
+    <field name="token" id="5" type="int64"/>
+    <field name="grantedBytesPerS" id="6" type="int64"/>
+    <field name="partBytesPerS" id="7" type="int64" description="How much of the sender's floor it answers for."/>
+    <field name="borrows" id="8" type="uint8" description="1 if it is busy, and would borrow that."/>
   </sbe:message>
   <sbe:message name="Published" id="22" description="The newest segments of live renditions. Shards pass it on to roots.">
     <group name="edges" id="1">

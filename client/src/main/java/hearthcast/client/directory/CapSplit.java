@@ -587,12 +587,20 @@ public record CapSplit(
     }
 
     private long usual(String supplier) {
-        long schedulers = directory.size() - 1L;
-        long percent = bytesPerS / 100 * CONTROL_DIVISOR / (schedulers * CONTROL_DIVISOR + ClusterSpec.REPLICAS);
-        long ofScheduler = Math.max(percent * USUAL_PERCENT, Math.min(percent * MOST_PERCENT, PAGE_BYTES));
+        long ofScheduler = partOfScheduler(bytesPerS, directory.size() - 1L);
         return supplier.equals(CONTROL)
                 ? ClusterSpec.REPLICAS * Math.max(LEAST_OF_CONTROL_REPLICA, ofScheduler / CONTROL_DIVISOR)
                 : Math.max(LEAST_OF_SCHEDULER, ofScheduler);
+    }
+
+    /** What each of so many schedulers is given for the directory. */
+    public static long usualOfScheduler(long capBytesPerS, int schedulers) {
+        return Math.max(LEAST_OF_SCHEDULER, partOfScheduler(capBytesPerS, schedulers));
+    }
+
+    private static long partOfScheduler(long capBytesPerS, long schedulers) {
+        long percent = capBytesPerS / 100 * CONTROL_DIVISOR / (schedulers * CONTROL_DIVISOR + ClusterSpec.REPLICAS);
+        return Math.max(percent * USUAL_PERCENT, Math.min(percent * MOST_PERCENT, PAGE_BYTES));
     }
 
     private static long held(Collection<Share> some) {

@@ -160,6 +160,9 @@ public final class Front implements Node {
     private boolean admit(Waiting.Batch batch) {
         if (HomeId.ledgerGroup(batch.box()) != group) {
             counters.increment(FrontCounter.WRONG_GROUP);
+        } else if (env.isBackedUp()) {
+            // Not even a refusal could leave. The box keeps its receipts, and sends them again.
+            counters.increment(FrontCounter.SHED);
         } else if (log.leader() != replica && !log.relays(batch.id() ^ batch.box())) {
             turnAway(batch, FrontCounter.REDIRECTED);
         } else if (uncommittedEntries >= MAX_UNCOMMITTED_ENTRIES) {

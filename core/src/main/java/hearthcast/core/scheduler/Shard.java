@@ -226,7 +226,7 @@ public final class Shard implements Node {
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (backlog.sheds(datagram, length)) {
+        if (backlog.sheds(datagram, length, env.isBackedUp())) {
             counters.increment(ShardCounter.ASKS_SHED);
             return;
         }
@@ -272,7 +272,10 @@ public final class Shard implements Node {
         channels.onTick(ownRegion(), place, nowUs);
         placer.lend(topology.peerUpload());
         placer.setMoving(drained.areBoxesMoving(nowUs));
-        placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
+        placer.onTick(
+                backlog.isShedding() || env.isBackedUp() || central.isQueued(nowUs),
+                nowUs - startedUs < tuning.beatUs(),
+                elapsedUs);
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
@@ -356,6 +359,9 @@ public final class Shard implements Node {
             case HelloDecoder.TEMPLATE_ID -> {
                 if (length < Sizes.HELLO_BYTES) {
                     return false;
+                } else if (env.isBackedUp()) {
+                    // Welcomes would otherwise take all the room, and every ask would be shed.
+                    return true;
                 }
                 registry.onHello(
                         inbound.read(hello),
@@ -379,7 +385,9 @@ public final class Shard implements Node {
 
     private boolean fromServer(Inbound inbound) {
         switch (inbound.type()) {
-            case CapacityDecoder.TEMPLATE_ID -> central.onCapacity(inbound.read(capacity), backlog.isEmpty(), nowUs);
+            case CapacityDecoder.TEMPLATE_ID ->
+                central.onCapacity(
+                        inbound.read(capacity, CapacityDecoder.reservesEncodingOffset()), backlog.isEmpty(), nowUs);
             case PublishedDecoder.TEMPLATE_ID -> edges.onPublished(inbound.read(published), this::onNewSegment, nowUs);
             case HeraldDecoder.TEMPLATE_ID ->
                 edges.onHerald(

@@ -12,7 +12,6 @@ import hearthcast.lab.rig.DriftingEnv;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
-import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.LiveShow;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
@@ -30,7 +29,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +47,6 @@ public final class HostedServer implements Wiring {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress side;
-    private final LongConsumer toHomes;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -64,7 +61,6 @@ public final class HostedServer implements Wiring {
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
         side = new SideEgress(rig, recorder("-side"));
-        toHomes = me.role() == Role.ORIGIN ? side::beforeSending : placementMeter();
     }
 
     /** Serves until the process is ended. */
@@ -80,7 +76,7 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side, toHomes);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
@@ -99,15 +95,6 @@ public final class HostedServer implements Wiring {
                 .label(me.role().label() + rig.cluster().spec().servers().indexOf(me) + suffix + "-"
                         + System.currentTimeMillis());
         return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(rig.world()));
-    }
-
-    private LongConsumer placementMeter() {
-        int schedulers = world.scenario().regions().stream()
-                .mapToInt(Scenario.Area::schedulers)
-                .sum();
-        PlacementEgress placement = new PlacementEgress(world.scenario().capBytesPerS(), schedulers);
-        SideEgress egress = new SideEgress(rig, recorder("-placement"));
-        return bytes -> egress.beforeSending(placement.covered(rig.nowUs(), bytes));
     }
 
     private OriginProcess startOrigin() throws IOException {

@@ -40,6 +40,7 @@ final class SimServers implements Directory {
     private final Quorum control;
     private final Accounts accounts = new Accounts();
     private final Topology topology;
+    private final SimSenders senders;
     private final IspTable isps;
     private int shards;
     private Catalog catalog;
@@ -66,6 +67,7 @@ final class SimServers implements Directory {
                 .map(member -> member.machine().address())
                 .toList();
         topology = new Topology(regions, List.of(origin.machine().address()), List.of(replicas), true);
+        senders = new SimSenders(studio, topology);
     }
 
     @Override
@@ -166,20 +168,28 @@ final class SimServers implements Directory {
     }
 
     private List<Counters<?>> startShard(int region, int index, Incarnation process) {
-        Policy.ShardCore core = studio.policy.shard(process, region, index, this, studio.keys);
-        process.start(core.node(), null);
-        return List.of(core.counters());
+        List<Counters<?>> counters = new ArrayList<>();
+        senders.start(topology.regions().get(region).shards().get(index), process, env -> {
+            Policy.ShardCore core = studio.policy.shard(env, region, index, this, studio.keys);
+            counters.add(core.counters());
+            return core.node();
+        });
+        return counters;
     }
 
     private List<Counters<?>> startLedger(int index, Incarnation process) {
-        Front front = new Front(
-                process,
-                0,
-                index,
-                () -> studio.keys,
-                ledger.log(index, process, entry -> accounts.apply(ByteBuffer.wrap(entry))));
-        process.start(front, null);
-        return List.of(front.counters());
+        List<Counters<?>> counters = new ArrayList<>();
+        senders.start(topology.ledgerGroups().getFirst().get(index), process, env -> {
+            Front front = new Front(
+                    env,
+                    0,
+                    index,
+                    () -> studio.keys,
+                    ledger.log(index, process, entry -> accounts.apply(ByteBuffer.wrap(entry))));
+            counters.add(front.counters());
+            return front;
+        });
+        return counters;
     }
 
     private List<Counters<?>> startOrigin(Incarnation process) {
@@ -187,7 +197,8 @@ final class SimServers implements Directory {
         ShareLease<Incarnation> lease = new ShareLease<>(0, CapTable.ofOne(process, cap), process.nowUs());
         // A lone origin is its own quorum, so its lease never changes.
         EgressLimiter limiter = new EgressLimiter(lease.bytesPerS(process.nowUs()), process.nowUs());
-        Policy.OriginCore core = studio.policy.origin(process, this, studio.keys, limiter);
+        Policy.OriginCore core =
+                studio.policy.origin(process, this, studio.keys, limiter, senders.atOrigin(process, cap, limiter));
         process.start(core.node(), core.source());
         studio.transfers.originStarted(process, limiter);
         tellOrigin = segment -> process.call(() -> core.onPublished().accept(segment));

@@ -3,6 +3,7 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.SegmentKey;
@@ -106,8 +107,9 @@ class ChangingTitlesTest {
         }
 
         @Override
-        public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
-            return super.origin(env, copy(directory, env, 0), keys, limiter);
+        public OriginCore origin(
+                Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+            return super.origin(env, copy(directory, env, 0), keys, limiter, reservations);
         }
 
         private int bytes(long segment) {

@@ -3,6 +3,7 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.lab.scenario.Scenario;
@@ -48,9 +49,10 @@ class RandomTrialTest {
     void anOriginThatExceedsItsCapIsCaught() {
         Policy lavish = new Sabotaged() {
             @Override
-            public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
+            public OriginCore origin(
+                    Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
                 limiter.setCap(limiter.bytesPerS() * 11 / 10, env.nowUs());
-                return super.origin(env, directory, keys, limiter);
+                return super.origin(env, directory, keys, limiter, reservations);
             }
         };
 
@@ -117,8 +119,9 @@ class RandomTrialTest {
         }
 
         @Override
-        public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
-            return ProductPolicy.DEFAULT.origin(env, directory, keys, limiter);
+        public OriginCore origin(
+                Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+            return ProductPolicy.DEFAULT.origin(env, directory, keys, limiter, reservations);
         }
     }
 }

@@ -22,7 +22,6 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
-import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.server.directory.Restarts;
 import hearthcast.server.health.HomeWatch;
 import java.io.IOException;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,9 +65,6 @@ public final class ControlServer implements AutoCloseable {
     private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
-    /** With the headers of all its packets, this comes to about 1,600. A replaced certificate adds to that. */
-    private static final int HANDSHAKE_BYTES = 2_200;
-
     /** One turn of a background thread. It is tried again after an {@link IOException}. */
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -78,11 +73,11 @@ public final class ControlServer implements AutoCloseable {
     private final Semaphore changes = new Semaphore(0);
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final LongAdder unpacedBytes = new LongAdder();
     private final Resources resources;
     private final Command.Found founding;
     private final ClusterDir cluster;
     private final AdminServer admin;
+    private final EnrolmentGate gate;
     private final Listener homes;
     private final Replica replica;
     private final ControlLog log;
@@ -116,16 +111,14 @@ public final class ControlServer implements AutoCloseable {
         admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
-        homes = resources.add(
-                Listener.tls(me.listenAt(me.port()), cluster.tls(), null, () -> unpacedBytes.add(HANDSHAKE_BYTES)));
+        gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
+        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::beforeHandshake));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
-        resources.add(
-                ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
         restores = resources.add(new RestoreMerge(cluster, log));
@@ -207,8 +200,7 @@ public final class ControlServer implements AutoCloseable {
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), unpacedBytes)
-                .serve(homes, admin.metrics());
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), gate).serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }

@@ -57,6 +57,8 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             rate("origin_rescues_refused"),
             sum("origin_cap_bytes_per_second"),
             sum("origin_placement_bytes_per_second"),
+            new Figure("reserved_egress_bytes", Kind.CAPPED_RATE),
+            new Figure("reserved_egress_bytes", Kind.TOTAL).as("total_"),
             new Figure("directory_egress_bytes", Kind.CAPPED_RATE),
             new Figure("directory_egress_bytes", Kind.TOTAL).as("total_"),
             rate("ledger_receipts_credited"),

@@ -16,6 +16,7 @@ import hearthcast.client.directory.Played;
 import hearthcast.client.directory.ServerDirectory;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.cap.CapTable;
+import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.ShareLease;
 import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;
@@ -307,6 +308,15 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         return local < region.shardsPerScheduler() ? local * region.schedulers().size() + listed.index() : -1;
     }
 
+    /** What this scheduler's own shard number {@code local} needs to reserve egress. */
+    public Quota.Standing standing(int local) {
+        Listing now = listing();
+        return listedAs(now)
+                .filter(listed -> local < now.settings().spec().shards(listed))
+                .map(listed -> Senders.ofShard(now, listed, local, schedulersShare(now)))
+                .orElse(Senders.UNLISTED_SHARD);
+    }
+
     /** Null if the title has not appeared in time. */
     public @Nullable Title awaitTitle(int id, Duration limit) throws InterruptedException {
         long untilNs = System.nanoTime() + limit.toNanos();
@@ -577,7 +587,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         if (listed == null
                 || isUnseated(now)
                 || !split.shareOf(listed).awaitsConfirmation()
-                || (lease != null && !lease.mayConfirm())) {
+                || (lease != null && (!lease.mayConfirm() || lease.isOverdrawn()))) {
             return;
         }
         String who = listed.role() == Role.ORIGIN

@@ -3,7 +3,6 @@ package hearthcast.server.ledger;
 import hearthcast.client.admin.Metrics;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
-import hearthcast.core.ledger.FrontCounter;
 import hearthcast.core.ledger.Pendulum;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,12 +32,6 @@ final class LedgerMetrics {
                 "ledger_lag_seconds",
                 "How long the oldest receipts taken in have been waiting to commit.",
                 () -> (double) logs.stream().mapToLong(ReplicaLog::lagUs).max().orElse(0) / 1e6);
-    }
-
-    long sentBytes() {
-        return fronts.stream()
-                .mapToLong(front -> front.counters().get(FrontCounter.SENT_BYTES))
-                .sum();
     }
 
     void watch(int number, Front front, ReplicaLog log) {

@@ -2,12 +2,15 @@ package hearthcast.server.scheduler;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
+import hearthcast.core.cap.Quota;
+import hearthcast.core.cap.Reserver;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.daemon.LoopWatch;
 import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Tuning;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Senders;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -87,11 +90,18 @@ final class ShardHost implements AutoCloseable {
         if (shard != null) {
             shard.moveTo(place);
         } else {
+            Quota quota = Senders.quota(admin.metrics(), "shard", Integer.toString(local));
             shard = Hosted.start(
-                    loop,
-                    new RoutedSocket(socket, directory),
-                    wiring,
-                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
+                            loop,
+                            new RoutedSocket(socket, directory),
+                            wiring,
+                            host -> new Reserver<>(
+                                    host,
+                                    directory,
+                                    quota,
+                                    () -> directory.standing(local),
+                                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT)))
+                    .core();
             shard.passWordsTo(directory.voices());
             socket.dedicate(READ_EVERY_US);
             admin.metrics().counters(shard.counters(), ShardSeries::of, "shard", Integer.toString(local));

@@ -82,8 +82,8 @@ function drawSavings(all, f) {
     from("From central", "central"),
     from("From the fallback", "fallback",
       handovers > 0 ? `and whatever followed ${number(handovers)} manifests sent there` : share("fallback")),
-    tile("All that servers sent", size(all.total_origin_egress_bytes + (all.total_directory_egress_bytes ?? 0)),
-      "with filling caches and the directory, since they started"));
+    tile("All that servers sent", size(all.total_origin_egress_bytes + (all.total_directory_egress_bytes ?? 0) + (all.total_reserved_egress_bytes ?? 0)),
+      "with filling caches, placement and the directory, since they started"));
 }
 
 /** Schedulers hear of a good connection late, or never. Until they do, the sampled homes' own counts stand in. */

@@ -39,7 +39,7 @@ export const played = (f, source) => f[`${total(f, "viewer_bytes") > 0 ? "viewer
 export const shareFrom = (f, source) => played(f, source) / (played(f, "peer") + played(f, "central") + played(f, "fallback"));
 
 /** All that servers send homes, in bytes a second. It is not known just after the cap has been lowered. */
-export const egress = (all) => all.origin_egress_bytes + (all.directory_egress_bytes ?? 0);
+export const egress = (all) => all.origin_egress_bytes + (all.directory_egress_bytes ?? 0) + (all.reserved_egress_bytes ?? 0);
 export const capUsed = (all) => (all.cap_bytes_per_second > 0 ? egress(all) / all.cap_bytes_per_second : NaN);
 
 /** Origins can be full below the cap, since parts of it are kept for other servers, and for origins that are down. */

@@ -181,7 +181,8 @@ class DashboardPageTest {
                 "cap_bytes_per_second", 62_500.0,
                 "origin_cap_bytes_per_second", 51_500.0,
                 "origin_placement_bytes_per_second", 6_000.0));
-        rates.putAll(Map.of("origin_egress_bytes", 44_000.0, "directory_egress_bytes", 3_000.0));
+        rates.putAll(Map.of(
+                "origin_egress_bytes", 44_000.0, "directory_egress_bytes", 1_000.0, "reserved_egress_bytes", 2_000.0));
         show();
 
         assertThat(tiles()).contains("warn: 80%");
