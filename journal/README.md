@@ -80,6 +80,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Two copies before a title is confirmed](two-copies.md)
 - [One verdict for a ladder, from every segment](one-verdict-for-a-ladder.md)
 - [One author of a live timeline](live-programmes.md)
+- [A live event's past: pages, and two starts](pages.md)
 - [A live playlist's numbers, through a change of edition](live-numbering.md)
 - [A standby for a live channel](standby.md)
 - [One content for each key, through a takeover](takeover.md)
