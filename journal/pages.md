@@ -19,7 +19,7 @@ Only the last was built; the others were set aside by reasoning.
 A page stays while all that is in it is still in the index. So a filled segment, a gap or a sliding window needs no rule: what no longer matches falls back into the head, and is cut again when there is enough.
 
 - **Watchers fetch no page.** A new page is text that the gateway has just sent, and the head has its hash. Otherwise a whole audience would ask for one segment at one moment, and stall without it.
-- **Joiners are meant to get pages from boxes.** Relays keep only a track's newest segments, but boxes copy any whole run behind the edge. So 16 one-byte segments follow each batch of pages. The cores did not change. That is not yet so: see below.
+- **Joiners get pages from boxes.** Relays keep only a track's newest segments, but boxes copy any whole run behind the edge. So 16 one-byte segments follow each batch of pages. The cores did not change.
 - **Origins open no page.** The head lists each page's keys as spans.
 - **Each edition stores its pages anew,** at about 15 bytes a segment. No page depends on origins that have just failed, and gateways know pages by hash.
 - An index without pages is still format 3, byte for byte.
@@ -62,7 +62,8 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - **DASH.** dash.js and Shaka Player played through, and new ones got the period that the leap had passed over. VLC and ffmpeg never left the first period. That is known of ffmpeg; VLC was not tried with 0.6.0.
 - The first DASH run found a fault: the leap came while the late start was still being read, and the successor left that out, since it had opened another period. It now compares that period's first segment with its encoder's.
 - In a later DASH run, dash.js, Shaka Player and VLC played on while the late start's past was listed, and new ones began at the edge. dash.js and Shaka Player could start over.
-- **Pages came from the origin,** to judge by its counters. Ten homes joined 5 s apart, beside six boxes, and each needed six pages of 11 KB. For most joins the origins sent six segments, and 68 KB. No true crowd was tried.
+- **Pages came from boxes,** after the first joiner's. Ten homes joined 5 s apart, beside six boxes, and each needed six pages. During a join the origins sent six segments and 68 KB, which was first taken for those pages.
+  But they send as much for each update with nobody joining, while the boxes sent about 70 KB more. That control ran with a longer deadline for pages, which changed nothing and was dropped. No true crowd was tried.
 - A home of 0.6.0 played a new publisher's event until it had pages, and then gave 503.
 
 ## What is left
