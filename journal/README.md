@@ -14,6 +14,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A shard's work at a region's size](region-size.md)
 - [What a decision costs](placement-speed.md)
 - [Batches, the collector and the kernel](kernel-path.md)
+- [ISPs: one draw that prefers the asker's own](isps.md)
 - [Five trade-offs, each built both ways](trade-offs.md)
 
 ## Rungs, hedges and shortage
@@ -32,6 +33,9 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Caches
 
 - [Shelves: what a box holds](shelves.md)
+- [Small caches: rationing cells](small-caches.md)
+- [Slivers: coded pieces where boxes are few and slow](slivers.md)
+- [Premiere: a throng on a title that no box has](premiere.md)
 - [Filling empty caches](cold-start.md)
 - [Cold copies: getting a run from one box to many](cold-copies.md)
 - [Nonces: a key names bytes only within an edition](nonces.md)
@@ -42,6 +46,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The live cascade](live-cascade.md)
 - [Relays: live in stripes, pulled through a tree](relays.md)
 - [Feeds: relays subscribe](feeds.md)
+- [Parts: from origins to viewers](parts.md)
 - [Following a channel: the edge from relays, and deltas](following-a-channel.md)
 
 ## Between homes
