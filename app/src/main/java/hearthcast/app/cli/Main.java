@@ -29,6 +29,7 @@ public final class Main {
             SettingsCommands.Apply.class,
             SettingsCommands.Set.class,
             SettingsCommands.Drain.class,
+            IspCommands.class,
             KeyCommands.Revoke.class,
             KeyCommands.RotateKeys.class,
             RecoverCommand.class,

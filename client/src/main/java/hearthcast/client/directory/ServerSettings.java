@@ -34,6 +34,7 @@ import java.util.stream.Stream;
  * @param gaps the restores that it has been through
  * @param defaultFallback the fallback of new titles, with {@code {title}} for the name
  * @param stamps from the moment that no replica of control is of 0.6.0
+ * @param isps the hashes of the pieces of the table of ISPs, in their order
  */
 public record ServerSettings(
         ClusterSpec spec,
@@ -57,19 +58,23 @@ public record ServerSettings(
         String defaultFallback,
 
         @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Optional<DirectoryStamps> stamps) {
+        Optional<DirectoryStamps> stamps,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> isps) {
     public static final int ALL_PPM = 1_000_000;
 
     /** In place of an address among the cap's {@linkplain CapSplit#leavers leavers}. */
     public static final String UNKNOWN_ORIGIN = "an unknown origin";
 
     public ServerSettings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, AdmissionKeys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of(), "", Optional.empty());
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of(), "", Optional.empty(), List.of());
     }
 
     public ServerSettings {
         rotations = List.copyOf(rotations);
         gaps = List.copyOf(gaps);
+        isps = List.copyOf(isps);
         lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
     }
@@ -282,6 +287,10 @@ public record ServerSettings(
         return edited(copy -> copy.defaultFallback = changed);
     }
 
+    public ServerSettings withIsps(List<String> changed) {
+        return edited(copy -> copy.isps = changed);
+    }
+
     public ServerSettings with(DirectoryStamps changed) {
         return edited(copy -> copy.stamps = Optional.of(changed));
     }
@@ -305,6 +314,7 @@ public record ServerSettings(
         List<ControlRestore> gaps = gaps();
         String defaultFallback = defaultFallback();
         Optional<DirectoryStamps> stamps = stamps();
+        List<String> isps = isps();
 
         ServerSettings toSettings() {
             return new ServerSettings(
@@ -318,7 +328,8 @@ public record ServerSettings(
                     leftOutPpm,
                     gaps,
                     defaultFallback,
-                    stamps);
+                    stamps,
+                    isps);
         }
     }
 }

@@ -131,7 +131,7 @@ public final class Drill {
                 plan.lanes());
         if (plan.hostIndex() == 0) {
             ScenarioFacts.recordEvents(scenario, scene.recorder());
-            noteNotApplied(scene.recorder());
+            noteUnsyncedLoss(scene.recorder());
             begin(scene.operator()::loadCatalog);
         }
         finishTasks(watch);
@@ -148,10 +148,7 @@ public final class Drill {
     }
 
     /** A killed process leaves its writes in the kernel's cache. Only cutting a machine's power loses them. */
-    private void noteNotApplied(Recorder recorder) {
-        if (!scenario.network().isps().equals(Scenario.Isps.NONE)) {
-            recorder.notApplied("isp_shares");
-        }
+    private void noteUnsyncedLoss(Recorder recorder) {
         if (scenario.events().stream()
                 .anyMatch(event -> event instanceof Event.Kill kill && kill.disk() == Event.Disk.UNSYNCED_LOST)) {
             recorder.notApplied("unsynced_lost");

@@ -1,5 +1,7 @@
 package hearthcast.lab.drill;
 
+import hearthcast.core.isp.IspTable;
+import hearthcast.lab.rig.Overlay;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
@@ -42,8 +44,12 @@ final class Operator implements AutoCloseable {
         ledger = new LedgerClient(cluster);
     }
 
-    /** Lists the on-demand titles, and waits until every server has them. */
+    /** Loads any table of ISPs, lists the on-demand titles, and waits until every server has them. */
     void loadCatalog() throws IOException, InterruptedException {
+        IspTable isps = world.providers().table(Overlay.MOST_LANES);
+        if (isps.size() > 0) {
+            persist(() -> control.setIsps(isps));
+        }
         persist(() -> control.load(world.programme().yesterday().titles()));
         persist(() -> {
             var behind = control.awaitServers(control.listing().version(), Duration.ofSeconds(10));

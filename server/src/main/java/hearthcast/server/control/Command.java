@@ -38,6 +38,17 @@ sealed interface Command {
         }
     }
 
+    /** Keeps a piece of a table of ISPs, for a {@link SetIsps} to name. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record StageIsps(byte[] piece) implements Command {}
+
+    /** Puts the table of ISPs into force whose pieces have these hashes. */
+    record SetIsps(List<String> hashes) implements OfSettings {
+        public SetIsps {
+            hashes = List.copyOf(hashes);
+        }
+    }
+
     /** Changes nothing, and so tells the version in force. */
     record Barrier() implements Command {}
 

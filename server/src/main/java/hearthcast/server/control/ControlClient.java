@@ -17,8 +17,10 @@ import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
 import hearthcast.protocol.auth.Key;
 import hearthcast.server.directory.Seat;
+import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -226,6 +228,23 @@ public final class ControlClient implements AutoCloseable {
     /** Gives every title its {@link DefaultFallback}, and new titles too, or takes them all away if the template is empty. */
     public long setDefaultFallback(String template) throws IOException {
         return change(new Command.SetDefaultFallback(template));
+    }
+
+    /** Replaces the table of ISPs. The earlier one stays in force until this is all there. */
+    public long setIsps(IspTable table) throws IOException {
+        List<byte[]> pieces = IspPieces.pack(table);
+        for (byte[] piece : pieces) {
+            var _ = send(new Command.StageIsps(piece));
+        }
+        return change(new Command.SetIsps(pieces.stream().map(Sha256::hex).toList()));
+    }
+
+    public IspTable isps() throws IOException {
+        List<byte[]> pieces = new ArrayList<>();
+        for (String hash : listing().settings().isps()) {
+            pieces.add(atLeader(control -> IspPieces.fetch(client, control.adminUri(), hash)));
+        }
+        return IspPieces.unpack(pieces);
     }
 
     public long leaveOut(int homesPpm) throws IOException {

@@ -24,6 +24,7 @@ import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
 import hearthcast.server.directory.Restarts;
 import hearthcast.server.health.HomeWatch;
+import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -196,6 +197,13 @@ public final class ControlServer implements AutoCloseable {
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
         admin.route("POST", RESUME, Access.ADMIN, 0, this::resume);
         supply.serveServers(admin);
+        IspPieces.serve(admin, hash -> state.isps().pieces().get(hash));
+        admin.health("isps", () -> {
+            ControlState.View now = state.view();
+            return now == null || state.isps().lacking(now.settings().isps()).isEmpty()
+                    ? null
+                    : "the table of ISPs is newer than the backup, and no scheduler has it; run `hearthcast isps load`";
+        });
         supply.serveHomes(homes);
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
@@ -251,6 +259,15 @@ public final class ControlServer implements AutoCloseable {
         }
         if (command instanceof Command.SetDefaultFallback) {
             var _ = restores.beginStamps(view);
+        }
+        if ((command instanceof Command.StageIsps || command instanceof Command.SetIsps)
+                && !restores.beginStamps(view)) {
+            throw new BadInput("first upgrade all three control replicas");
+        }
+        if (command instanceof Command.SetIsps(List<String> hashes)
+                && state.isps().lacking(hashes).isEmpty()) {
+            // One that schedulers could not read would keep every later change from them.
+            state.isps().checkReadable(hashes);
         }
         if (command instanceof Command.PrepareEpoch) {
             var _ = restores.stillUnheard(view);
@@ -403,6 +420,7 @@ public final class ControlServer implements AutoCloseable {
             log.commit(ControlEntry.REPEATABLE, new Command.ShareCapWithDirectory());
         } else {
             restores.awaitUpgrade(view);
+            restores.fetchIsps(view);
             lookups.refresh(view.settings());
             restores.awaitUnheard(view);
         }

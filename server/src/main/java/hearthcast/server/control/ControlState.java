@@ -57,9 +57,13 @@ final class ControlState implements StateMachine {
             Optional<Losses> losses,
 
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            long lastStamp) {
+            long lastStamp,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Map<String, byte[]> ispPieces) {
         Image with(View changed, int titleId) {
-            return new Image(format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs, losses, lastStamp);
+            return new Image(
+                    format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs, losses, lastStamp, ispPieces);
         }
 
         Image with(List<Outcome> remembered, Losses known) {
@@ -72,12 +76,14 @@ final class ControlState implements StateMachine {
                     remembered,
                     backedUpMs,
                     Optional.of(known).filter(some -> !some.equals(Losses.NONE)),
-                    lastStamp);
+                    lastStamp,
+                    ispPieces);
         }
     }
 
     private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
     private final Runnable onChange;
+    private final IspStore isps = new IspStore();
     private volatile @Nullable View view;
     private CatalogEditor titles = new CatalogEditor(Map.of(), 0);
     private Enrolled enrolled = new Enrolled();
@@ -106,6 +112,10 @@ final class ControlState implements StateMachine {
     @Nullable
     Image restored() {
         return backup;
+    }
+
+    IspStore isps() {
+        return isps;
     }
 
     Losses losses() {
@@ -165,6 +175,7 @@ final class ControlState implements StateMachine {
         titles = new CatalogEditor(Map.of(), 0);
         enrolled = new Enrolled();
         lastStamp = 0;
+        isps.restore(Map.of());
         view = null;
         backup = null;
         losses = Losses.NONE;
@@ -193,6 +204,7 @@ final class ControlState implements StateMachine {
         titles = new CatalogEditor(image.view.pages, image.nextTitle);
         enrolled = new Enrolled(image.nextSerial, image.enrolled);
         lastStamp = image.lastStamp;
+        isps.restore(image.ispPieces);
         view = image.view;
         backup = null;
         onChange.run();
@@ -208,7 +220,8 @@ final class ControlState implements StateMachine {
                 List.of(),
                 backedUpMs,
                 Optional.empty(),
-                lastStamp);
+                lastStamp,
+                isps.pieces());
     }
 
     /** Versions follow the calendar as well as rising by themselves, so that they stay apart if control is set back. */
@@ -266,6 +279,7 @@ final class ControlState implements StateMachine {
                         settings = before.with(before.keys().mergedWith(theirs.keys()));
                     }
                 }
+                case Command.StageIsps(byte[] piece) -> isps.stage(piece, before.isps());
                 case Command.EnrolAll all -> value = enrolled.addAll(all, before);
                 case Command.Enrol(String region) -> value = enrol(before.spec(), region);
                 case Command.OfCatalog command -> value = catalog.apply(command, entry.atMs());
@@ -322,6 +336,7 @@ final class ControlState implements StateMachine {
         }
         switch (command) {
             case Command.SetDefaultFallback(String template) -> catalog.setAllFallbacks(template);
+            case Command.SetIsps(List<String> hashes) -> isps.use(hashes);
             case Command.Revoke(long home, boolean on) -> Revocations.stamp(titles, home, on, stamp);
             case Command.RevokeAll(List<Long> homes, boolean on) ->
                 homes.forEach(home -> Revocations.stamp(titles, home, on, stamp));
@@ -385,6 +400,7 @@ final class ControlState implements StateMachine {
         losses = losses.withUnheard(at.unheard());
         titles = new CatalogEditor(image.view.pages, nextTitle);
         enrolled = new Enrolled(at.nextSerial(), image.enrolled);
+        isps.restore(image.ispPieces);
         ServerSettings settings = at.settings();
         if (settings.hasStamps()) {
             settings = settings.with(

@@ -217,6 +217,7 @@ public final class OldControlLog implements StateMachine {
                 List.of(),
                 0,
                 image.losses(),
-                0));
+                0,
+                Map.of()));
     }
 }

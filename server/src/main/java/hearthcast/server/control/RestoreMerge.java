@@ -16,6 +16,7 @@ import hearthcast.common.io.Sha256;
 import hearthcast.server.control.ControlState.Image;
 import hearthcast.server.control.ControlState.View;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -307,6 +308,25 @@ final class RestoreMerge implements AutoCloseable {
     private static boolean mayBeAmong(Server server, List<Server> others) {
         return others.stream()
                 .anyMatch(other -> other.isSameAs(server) || other.name().equals(server.name()));
+    }
+
+    /** The servers' settings may name a table of ISPs that control has lost, and that the schedulers still hold. */
+    void fetchIsps(View view) throws InterruptedException {
+        IspStore isps = log.state().isps();
+        List<String> hashes = view.settings().isps();
+        if (isps.lacking(hashes).isEmpty()) {
+            return;
+        }
+        for (Server server : survey(view).answers().keySet()) {
+            try {
+                for (String hash : isps.lacking(hashes)) {
+                    byte[] piece = IspPieces.fetch(client.withTimeout(TIMEOUT), server.adminUri(), hash);
+                    log.commit(ControlEntry.REPEATABLE, new Command.StageIsps(piece));
+                }
+            } catch (IOException e) {
+                LOG.debug("No table of ISPs from {}: {}", server.name(), e.getMessage());
+            }
+        }
     }
 
     /** For a server or home that was away when control resumed. */

@@ -43,6 +43,7 @@ record Setting<T>(
                     Command.SetPeerUpload.class,
                     ServerSettings::peerUpload,
                     ServerSettings::withPeerUpload),
+            new Setting<>("isps", Command.SetIsps.class, ServerSettings::isps, ServerSettings::withIsps),
             new Setting<>("leftOutPpm", Command.LeaveOut.class, ServerSettings::leftOutPpm, ServerSettings::leavingOut),
             new Setting<>(
                     "keys",

@@ -106,6 +106,7 @@ final class SettingsRules {
                 old.with(old.cap().need(scheduler, bytesPerS, version));
             case Command.ShareCapWithDirectory() ->
                 old.with(old.cap().withDirectory(old.cap().bytesPerS(), old.spec(), version));
+            case Command.SetIsps(List<String> hashes) -> old.withIsps(hashes);
             case Command.SetPeerUpload(boolean on) -> old.withPeerUpload(on);
             case Command.SetDefaultFallback(String template) -> {
                 var _ = DefaultFallback.of(template, "name");

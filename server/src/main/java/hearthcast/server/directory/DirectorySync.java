@@ -20,6 +20,7 @@ import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.ShareLease;
 import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -29,6 +30,7 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.health.Voices;
 import hearthcast.transport.net.Addresses;
+import hearthcast.server.isp.HeldIsps;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -99,6 +101,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     private final ClusterSpec configured;
     private final Server me;
+    private final HeldIsps isps;
     private final Witnesses witnesses;
     private final boolean startedEmpty;
     private volatile boolean heardControl;
@@ -127,7 +130,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final CountDownLatch checked = new CountDownLatch(1);
 
     private DirectorySync(ClusterDir cluster, Server me, Path dataDir, @Nullable Listener homes, LongConsumer meter) {
-        super(AdminClient.server(cluster), cluster.trust(), dataDir);
+        HeldIsps held = new HeldIsps(dataDir, me.role() == Role.SCHEDULER);
+        super(AdminClient.server(cluster), cluster.trust(), dataDir, held);
+        this.isps = held;
         this.configured = cluster.spec();
         this.me = me;
         this.supply =
@@ -197,6 +202,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     @Override
     public Keyring get() {
         return listing().keyring();
+    }
+
+    @Override
+    public IspTable isps() {
+        return isps.table();
     }
 
     public ClusterSpec spec() {
@@ -393,6 +403,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             return now == null ? 0 : (double) now.settings().cap().bytesPerS();
         });
         supply.serveServers(admin);
+        isps.serve(admin);
         Witnesses.serve(
                 admin, () -> mayVouch && !isUnseated(listing()) ? listing().version() : Witnesses.UNSURE);
         admin.route("GET", Seat.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(seat()));

@@ -62,8 +62,14 @@ public final class SchedulerProcess implements AutoCloseable {
         }
         playedFromCaches = directory::playedFromCaches;
         int region = cluster.spec().regionIndex(me.region());
+        IspSeries isps = new IspSeries(admin.metrics());
+        admin.metrics()
+                .gauge(
+                        IspSeries.PREFIXES,
+                        "Rows in its table of ISPs.",
+                        () -> directory.isps().size());
         for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
-            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring)));
+            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring, isps)));
         }
         directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
         admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);

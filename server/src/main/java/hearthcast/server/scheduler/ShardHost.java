@@ -23,6 +23,9 @@ final class ShardHost implements AutoCloseable {
     /** A busy shard reads in batches, since a wake-up costs more than a decision. An answer waits at most this long. */
     private static final int READ_EVERY_US = 2_000;
 
+    /** Far more often than boxes beat, or metrics are scraped. */
+    private static final long COUNT_ISPS_EVERY_US = 1_000_000;
+
     private final Loop loop;
     private final DatagramSocket socket;
     private final int region;
@@ -30,11 +33,20 @@ final class ShardHost implements AutoCloseable {
     private final DirectorySync directory;
     private final AdminServer admin;
     private final Wiring wiring;
+    private final IspSeries isps;
 
     private @Nullable Shard shard;
     private volatile int index = -1;
 
-    ShardHost(Server me, int region, int local, DirectorySync directory, AdminServer admin, Wiring wiring) {
+    ShardHost(
+            Server me,
+            int region,
+            int local,
+            DirectorySync directory,
+            AdminServer admin,
+            Wiring wiring,
+            IspSeries isps) {
+        this.isps = isps;
         this.region = region;
         this.local = local;
         this.directory = directory;
@@ -86,6 +98,11 @@ final class ShardHost implements AutoCloseable {
         loop.after(RecentCounts.STEP_US, () -> step(recent));
     }
 
+    private void countIsps(Shard running) {
+        isps.add(running.pollIspBytes());
+        loop.after(COUNT_ISPS_EVERY_US, () -> countIsps(running));
+    }
+
     private void moveTo(int place) {
         if (shard != null) {
             shard.moveTo(place);
@@ -108,6 +125,7 @@ final class ShardHost implements AutoCloseable {
             RecentCounts recent = new RecentCounts(shard.counters());
             recent.reportTo(admin.metrics(), Integer.toString(local));
             step(recent);
+            countIsps(shard);
         }
     }
 }

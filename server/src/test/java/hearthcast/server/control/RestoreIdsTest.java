@@ -40,7 +40,8 @@ class RestoreIdsTest extends RestoreFixture {
                 image.outcomes(),
                 image.backedUpMs() - Duration.ofDays(30).toMillis(),
                 image.losses(),
-                image.lastStamp());
+                image.lastStamp(),
+                image.ispPieces());
         cluster.restoreControl(Files.write(
                 temp.resolve("older"), ControlBackup.encode(cluster.dir().clusterId(), older)));
         long first = Enrolment.credentials(cluster.dir().join(), null, temp.resolve("first"))
