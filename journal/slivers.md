@@ -90,3 +90,28 @@ A cold fleet of 200 such boxes with two titles and 20 viewers refused 68,600 wit
 
 A drill of `dear-rung` with 100 boxes, 12 titles and 8 viewers, a cap of 1 Mbps, and the rung, uplinks and caches at a sixth, refused none of 160 requests and kept the five promises.
 At full rates it kept them too, but refused 181 of 200 with its timers 227 ms late: a drill's boxes have no disks, and code a whole segment for every sliver that they send.
+
+## The light shelf, which no shard named
+
+In the last trial before 0.6.0, a new home could not play with the origin and a sixth of the boxes dead. My guess was too few kinds in a first list, or deadlines lost on dead holders. Six simulated seeds of that case refused nothing.
+
+On real processes, `--preheat` then stood at 0% for five minutes, with every kind on three boxes. The title's index was on only two, one for each shard. Where a cell has both heavy and light tracks, cutting puts the light ones on a shelf of
+their own, and `Runs` never looked at that shelf. So the index, and any separate sound, came only from an origin, and every fill of them but the seed failed. The simulator's on-demand titles have neither.
+
+Draws now sample that shelf too. `SliversTest.theLightTracksOfACutTitleSpreadAndPlayWithoutTheOrigin` fails without that.
+
+## Who gets parity
+
+0.6.0 rejects a manifest that vouches for parity, so an older home cannot play such a title at all.
+
+| Option | Verdict |
+|---|---|
+| Every title with a nonce, as first built | Titles of 0.5.0 and 0.6.0 have a nonce and no parity, so honest boxes looked corrupt. |
+| A manifest that 0.6.0 takes | It has no spare byte. The whole segment's hash could make way, but publishers and origins compare by it. |
+| A second manifest | Origins' intake, repair, links and new signatures would all need it. |
+| Every new title, once servers are upgraded | A new cluster has heard no home, and would shut out the first older one. |
+| **A mark on the title, where it may be cut and nothing older is known** | Chosen: `ParityGate`. Other titles are also spared the signing. |
+
+The gate needs a fleet of slow boxes to be there, so a library that is published before its boxes arrive has plain slivers. Those refused nothing on three new seeds of `dear-rung`.
+
+**Left open.** A shard keeps nothing on disk. If all restart, and no older viewer asks before the next `publish`, that title gets parity too soon. So does one published while an older home is off for over a week.
