@@ -72,3 +72,10 @@ In the settings themselves, a million rows would travel with every change and ov
 A home's id holds its region, and a new id would split its credit. So a shard tells a misplaced home where it belongs, and that lapses unless it is repeated.
 
 Shards hear of no transfer, reviews are often never sent, and the ledger knows no addresses. So a grant carries a tag for its holder's ISP in the lowest bits of its lifetime, which old homes pass on unharmed, and beats report bytes by tag.
+
+## On today's servers
+
+The table is a setting with a [stamp](restores.md), and waits until all of control's replicas give those. Its `region` column and the dashboard's table were [left out](unreleased-work.md).
+
+On real processes, 18 boxes and three viewers had loopback addresses of three ISPs, in one network namespace. By the kernel's counters, 99.9% of 56 MB between homes stayed inside while they played. With the copies that had filled the caches, 15% had crossed.
+Then one ISP was marked as never lending and one as never crossing. The first sent no video, and its viewer, of 0.6.0, played from the third. Under 2 KB crossed the second's border.

@@ -100,6 +100,11 @@ their own, and `Runs` never looked at that shelf. So the index, and any separate
 
 Draws now sample that shelf too. `SliversTest.theLightTracksOfACutTitleSpreadAndPlayWithoutTheOrigin` fails without that.
 
+| On real processes, on a saturated machine | |
+|---|---|
+| 54 boxes of 1 Mbps, and 8 segments of 2.4 Mbps with parity | `--preheat` ended after 183 s, and the origin had sent 10.1 MB for 9.6. With the origin and nine random boxes killed, six new homes in three rounds played every segment from peers. The slowest answer took 4.8 s. |
+| A drill of 100 boxes of 0.6 Mbps and titles of 1.2, where a tenth of the boxes change a byte of every upload | 35 transfers were caught as corrupt. None of 90 requests was refused, none was played from the origin, and the five promises held. |
+
 ## Who gets parity
 
 0.6.0 rejects a manifest that vouches for parity, so an older home cannot play such a title at all.

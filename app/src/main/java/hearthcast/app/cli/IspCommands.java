@@ -1,27 +1,27 @@
 package hearthcast.app.cli;
 
+import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
-import hearthcast.server.scheduler.IspSeries;
-import java.util.Map;
-import hearthcast.BadInput;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
 import hearthcast.core.isp.Prefix;
-import hearthcast.client.cluster.ClusterDir;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Explanation;
 import hearthcast.server.csv.CsvLine;
 import hearthcast.server.isp.IspFile;
 import hearthcast.server.isp.PrefixText;
+import hearthcast.server.scheduler.IspSeries;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -46,7 +46,7 @@ public final class IspCommands {
     static final class Load extends OperatorCommand {
         @Parameters(
                 paramLabel = "FILE",
-                description = "CSV with the columns prefix and isp, and perhaps region, lends and crosses.")
+                description = "CSV with the columns prefix and isp, and perhaps lends and crosses.")
         Path file;
 
         @Override
@@ -115,14 +115,16 @@ public final class IspCommands {
                 .flatMap(region -> region.schedulers().stream())
                 .toList();
         try (AdminClient client = AdminClient.operator(cluster)) {
-            Map<Server, ServerStatus> answers = ServerSurvey.of(client, schedulers, OperatorCommand.SPREAD_LIMIT).answers();
+            Map<Server, ServerStatus> answers = ServerSurvey.of(client, schedulers, OperatorCommand.SPREAD_LIMIT)
+                    .answers();
             List<Server> older = schedulers.stream()
-                    .filter(each -> answers.containsKey(each) && answers.get(each).has("scheduler_boxes") && !answers.get(each).has(IspSeries.PREFIXES))
+                    .filter(each -> answers.containsKey(each)
+                            && answers.get(each).has("scheduler_boxes")
+                            && !answers.get(each).has(IspSeries.PREFIXES))
                     .toList();
             if (!older.isEmpty()) {
                 throw new BadInput("first upgrade " + OperatorCommand.names(older) + ", which would ignore the table");
             }
         }
     }
-
 }

@@ -1,14 +1,14 @@
 package hearthcast.lab.drill;
 
-import hearthcast.core.isp.IspTable;
-import hearthcast.lab.rig.Overlay;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Balance;
 import hearthcast.lab.record.Recorder;
+import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.world.World;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.ledger.LedgerClient;

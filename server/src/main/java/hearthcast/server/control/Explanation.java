@@ -92,8 +92,7 @@ public final class Explanation {
                         .formatted(box.leased(), box.slots(), box.shelves()),
                 "Its speed is put at %s Mbps, its trust at %.2f, and its chance of staying another minute at %.3f."
                         .formatted(roundMbps(box.measuredBytesPerS()), box.trust(), box.stays())));
-        box.locality()
-                .ifPresent(where -> lines.add(ofLocality(where)));
+        box.locality().ifPresent(where -> lines.add(ofLocality(where)));
         return lines;
     }
 

@@ -80,7 +80,6 @@ public final class IspFile {
         return spellings.computeIfAbsent(name.toLowerCase(Locale.ROOT), _ -> name);
     }
 
-
     private static boolean allows(String column, String value) {
         return switch (value.toLowerCase(Locale.ROOT)) {
             case "", "yes", "y", "true", "1" -> true;
