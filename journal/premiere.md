@@ -54,3 +54,8 @@ The worlds that refused were not traced, but for the first cold one.
 
 In `opening-night`, viewers read ahead from the origin what a first copy was about to fetch, and that copy gave up once nobody used it. Now reading ahead waits for boxes until 11 s are left, and a first copy finishes ahead of it.
 Seeding the middle rungs was about 7 of the 17 points, and has gone too.
+
+## On real processes: not shown
+
+A drill of `premiere` at a tenth ran while the machine's timers were over 2 s late. It refused 80% of its requests, and failed the check of slots for lack of evidence: holders had recorded only a bid, or nothing, for 54 credited leases.
+No upload was over its box's slots. That was not traced, and needs an idle machine.

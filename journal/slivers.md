@@ -120,3 +120,4 @@ Draws now sample that shelf too. `SliversTest.theLightTracksOfACutTitleSpreadAnd
 The gate needs a fleet of slow boxes to be there, so a library that is published before its boxes arrive has plain slivers. Those refused nothing on three new seeds of `dear-rung`.
 
 **Left open.** A shard keeps nothing on disk. If all restart, and no older viewer asks before the next `publish`, that title gets parity too soon. So does one published while an older home is off for over a week.
+The older viewers' share of the asks falls only as others ask. In a trial of plain slivers on real processes, one such viewer's few asks so kept an idle fleet from cutting, and the title, too large for any one cache, was not shelved.
