@@ -46,6 +46,9 @@ with placement left out beyond half of the cap. A cap of 0 is used to leave ever
 | 6% | A sender went on lending a floor that had fallen | |
 | 2% | An origin and a sender restarted together, and the new sender said that it held nothing | |
 
+The final design passed 1,000 seeds. Ten rules were then taken out one at a time, and the usual 120 seeds failed for eight. They passed without the wait for a floor after a sender's start,
+and without the second for which an origin goes on withholding a floor that has just been lent.
+
 ## What each choice gained
 
 Refused / downgraded per 100,000, and the 99th percentile of decisions in ms, at one seed.
@@ -64,17 +67,23 @@ A cut-off shard first shed only asks. Its welcomes then took all the room, so it
 
 ## Checks
 
-The simulator now records shards' and the ledger's datagrams as egress. Refused / downgraded per 100,000, with one seed in each cell, or two. The large scenarios were not run.
+The simulator now records shards' and the ledger's datagrams as egress. Refused / downgraded per 100,000, for one seed, or the mean of several. The largest scenarios were not run.
 
 | | Placement is free | It is reserved |
 |---|---|---|
-| `town-blackout` | 0 / 9,047 and 9,206 | 0 / 9,104 and 9,521 |
-| `thin-drop25` | 0 / 6,933 and 7,284 | 0 / 7,198 and 7,521 |
-| `caches-2x` | 0 / 3,229 and 1,529 | 0 / 3,352 and 1,254 |
+| `town-blackout`, five seeds | 0.4 / 9,198 | 0.8 / 9,252 |
+| `thin-drop25`, three | 0 / 7,126 | 0 / 7,600 |
+| `caches-2x`, two | 0 / 2,379 | 0 / 2,303 |
+| `perfect-storm` | 4 / 2,499 | 2 / 2,518 |
+| `crowd-dense` | 26 / 29,907 | 21 / 25,613 |
+| `crowd-close` | 0 / 13,575 | 3 / 18,870 |
+| `homes-match` | 0 / 2,534 | 0 / 2,283 |
 | `premiere` | 0 / 10,518 | 0 / 10,152 |
-| `homes-outage` | 0 / 1,823 | 0 / 1,646 |
+| `homes-outage`, two | 0 / 1,474 | 0 / 1,369 |
 | `homes-smoke`, `town-final` | 0 / 0, 0 / 7 | 0 / 22, 0 / 7 |
 | `live-drop25`, `dear-rung`, `town-bedtime`, `village` | 0 / 0 | 0 / 0 |
+
+Each of those refusals is one request or a few, and the seeds are too few to tell a loss in `crowd-close` from chance.
 
 On real processes, one run each, on a machine with ten times as many busy threads as cores:
 
