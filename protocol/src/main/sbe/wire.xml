@@ -422,13 +422,13 @@
     <field name="leader" id="2" type="int8" description="Index of the replica to try, or -1 if unknown."/>
     <field name="retryMs" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="Recall" id="33" description="A box asks for its highest credited term. Padded to the size of the answer.">
+  <sbe:message name="AskHighestTerm" id="33" description="A box asks for its highest credited term. Padded to the size of the answer.">
     <field name="batch" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="Recalled" id="34" description="Sent after commit, so it covers every receipt settled before the Recall.">
+  <sbe:message name="HighestTerm" id="34" description="Sent after commit, so it covers every receipt settled before the AskHighestTerm.">
     <field name="batch" id="1" type="int64"/>
     <field name="term" id="2" type="int64" description="0 if the box has no credit."/>
-    <group name="earned" id="3" description="One row. The message ends before this group if the Recall has left no room for it, or the ledger is of 0.6.0.">
+    <group name="earned" id="3" description="One row. The message ends before this group if the AskHighestTerm has left no room for it, or the ledger is of 0.6.0.">
       <field name="receipts" id="4" type="int64" description="All that the box's id has been credited."/>
     </group>
   </sbe:message>

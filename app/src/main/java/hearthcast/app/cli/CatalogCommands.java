@@ -8,7 +8,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;

@@ -1,6 +1,6 @@
 package hearthcast.app.cli;
 
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -4,9 +4,9 @@ import hearthcast.BadInput;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.ledger.Balance;
-import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
+import hearthcast.core.ledger.UnreconciledRestore;
 import hearthcast.daemon.cli.Options;
 import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.Ceiling;
@@ -235,10 +235,10 @@ final class LedgerTasks {
             if (paid.isEmpty() != nothingPaid) {
                 throw new BadInput("give either --paid NAME or --nothing-paid");
             }
-            Doubt.Carried carried = switch (closedAfter) {
-                case null -> Doubt.Carried.UNKNOWN;
-                case "yes" -> Doubt.Carried.PAID;
-                case "no" -> Doubt.Carried.UNPAID;
+            UnreconciledRestore.Carried carried = switch (closedAfter) {
+                case null -> UnreconciledRestore.Carried.UNKNOWN;
+                case "yes" -> UnreconciledRestore.Carried.PAID;
+                case "no" -> UnreconciledRestore.Carried.UNPAID;
                 default -> throw new BadInput("--closed-after-backup takes yes or no");
             };
             Reconciliation reconciliation = new Reconciliation(cluster.open(), ledger);

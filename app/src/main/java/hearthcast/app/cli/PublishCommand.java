@@ -2,7 +2,7 @@ package hearthcast.app.cli;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.common.cli.Signals;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.channel.LiveChannel;

@@ -13,7 +13,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;

@@ -3,9 +3,9 @@ package hearthcast.app.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.app.demo.DemoInfo.Member;
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.Uris;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.server.control.BusyFolder;
 import java.net.http.HttpResponse;

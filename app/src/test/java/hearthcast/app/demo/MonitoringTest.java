@@ -3,8 +3,8 @@ package hearthcast.app.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.app.cli.Program;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.Tab;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.Tab;
 import hearthcast.common.io.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import hearthcast.client.hls.Tab;
+import hearthcast.client.index.Tab;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Bundled;
 import java.io.ByteArrayInputStream;

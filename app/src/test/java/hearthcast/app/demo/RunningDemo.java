@@ -3,7 +3,7 @@ package hearthcast.app.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.app.cli.Main;
-import hearthcast.client.hls.Browser;
+import hearthcast.client.index.Browser;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Child;
 import java.io.IOException;

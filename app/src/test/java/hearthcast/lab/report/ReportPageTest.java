@@ -3,7 +3,7 @@ package hearthcast.lab.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.app.cli.Main;
-import hearthcast.client.hls.Tab;
+import hearthcast.client.index.Tab;
 import hearthcast.lab.scenario.Scenarios;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,7 +1,7 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.Uris;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;

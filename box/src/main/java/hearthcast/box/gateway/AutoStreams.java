@@ -2,7 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.client.Fetched;
-import hearthcast.client.hls.Piece;
+import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.Title;
 import java.io.ByteArrayOutputStream;
 import java.util.List;

@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package hearthcast.box.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.GatewayLink;
-import hearthcast.client.hls.Pages;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.GatewayLink;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

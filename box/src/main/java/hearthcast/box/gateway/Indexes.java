@@ -2,10 +2,10 @@ package hearthcast.box.gateway;
 
 import hearthcast.client.Fetched;
 import hearthcast.client.SegmentFetcher;
-import hearthcast.client.hls.IndexDeltas;
-import hearthcast.client.hls.Pages;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.IndexDeltas;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package hearthcast.box.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.Dom;
-import hearthcast.client.hls.MpdEvents;
+import hearthcast.client.index.Dom;
+import hearthcast.client.index.MpdEvents;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;

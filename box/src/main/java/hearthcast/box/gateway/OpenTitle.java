@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.SegmentFetcher;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;

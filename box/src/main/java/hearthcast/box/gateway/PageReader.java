@@ -1,10 +1,10 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.Pages;
-import hearthcast.client.hls.Pages.FilePage;
-import hearthcast.client.hls.Pages.TextPage;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Pages.FilePage;
+import hearthcast.client.index.Pages.TextPage;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;

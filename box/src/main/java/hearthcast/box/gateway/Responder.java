@@ -5,7 +5,7 @@ import hearthcast.client.CutOffException;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.Played.Count;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.Counters;

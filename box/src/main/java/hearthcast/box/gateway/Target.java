@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import java.time.Duration;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;

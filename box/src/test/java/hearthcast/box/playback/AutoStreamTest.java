@@ -3,11 +3,11 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveStream;

@@ -3,8 +3,8 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.Browser.State;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.Browser.State;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;

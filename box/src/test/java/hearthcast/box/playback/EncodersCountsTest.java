@@ -2,7 +2,7 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Piece;
+import hearthcast.client.index.Piece;
 import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Samples;
 import hearthcast.server.source.Cdn.Reply;

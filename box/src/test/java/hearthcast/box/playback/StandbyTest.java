@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.channel.LiveChannel;

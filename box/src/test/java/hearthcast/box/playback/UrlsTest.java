@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.ondemand.EditionUpload;

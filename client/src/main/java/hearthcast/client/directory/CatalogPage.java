@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param replaced those of the withdrawn that players may still finish, by id
  * @param publications of titles and of the withdrawn, where known
  * @param drafts uploads that have begun and are not committed
- * @param fallbacks the {@link hearthcast.client.hls.FallbackUrl} of each playable edition that has one
+ * @param fallbacks the {@link hearthcast.client.index.FallbackUrl} of each playable edition that has one
  * @param stamps by id
  * @param marks tombstones and revocations, each on the page that {@link #numberOf} gives
  */

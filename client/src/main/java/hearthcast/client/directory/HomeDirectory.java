@@ -72,7 +72,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private final Played played = new Played();
     private final Experience experience = played.experience();
     private volatile Consumer<List<Subject>> retester = _ -> {};
-    private final Doubts doubts = new Doubts();
+    private final PollTriggers doubts = new PollTriggers();
     private final Revocation revocation;
     private volatile @Nullable Credentials me;
     private volatile @Nullable Credentials watchesAs;

@@ -7,10 +7,10 @@ import hearthcast.core.viewer.Requester;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.AskHighestTermDecoder;
 import hearthcast.protocol.message.HelloDecoder;
+import hearthcast.protocol.message.HighestTermDecoder;
 import hearthcast.protocol.message.JoinDecoder;
-import hearthcast.protocol.message.RecallDecoder;
-import hearthcast.protocol.message.RecalledDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.SubmitDecoder;
 import hearthcast.protocol.transfer.Segment;
@@ -115,7 +115,7 @@ public final class Lookout {
         if (isShard(from)) {
             experience.onServed(new Subject(Service.SHARD, from));
         } else if (isOwn(datagram, length)
-                && (framed.type() == SettledDecoder.TEMPLATE_ID || framed.type() == RecalledDecoder.TEMPLATE_ID)) {
+                && (framed.type() == SettledDecoder.TEMPLATE_ID || framed.type() == HighestTermDecoder.TEMPLATE_ID)) {
             ledger().forEach(experience::onServed);
         }
     }
@@ -158,7 +158,7 @@ public final class Lookout {
                     experience.onAsked(new Subject(Service.SHARD, to));
                 }
             }
-            case SubmitDecoder.TEMPLATE_ID, RecallDecoder.TEMPLATE_ID -> ledger().forEach(experience::onAsked);
+            case SubmitDecoder.TEMPLATE_ID, AskHighestTermDecoder.TEMPLATE_ID -> ledger().forEach(experience::onAsked);
             default -> {}
         }
     }

@@ -1,7 +1,12 @@
 package hearthcast.client.hls;
 
-import hearthcast.client.hls.StatedStretch.Bytes;
-import hearthcast.client.hls.StatedStretch.Segment;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.StatedStretch.Bytes;
+import hearthcast.client.index.StatedStretch.Segment;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;

@@ -1,7 +1,10 @@
 package hearthcast.client.hls;
 
-import hearthcast.client.hls.StatedStretch.Bytes;
-import hearthcast.client.hls.StatedStretch.Segment;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.StatedStretch.Bytes;
+import hearthcast.client.index.StatedStretch.Segment;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Title;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
 package hearthcast.client.hls;
 
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;

@@ -13,9 +13,9 @@ import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.auth.Proof;
+import hearthcast.protocol.message.AskHighestTermEncoder;
 import hearthcast.protocol.message.HelloEncoder;
-import hearthcast.protocol.message.RecallEncoder;
-import hearthcast.protocol.message.RecalledEncoder;
+import hearthcast.protocol.message.HighestTermEncoder;
 import hearthcast.protocol.message.RedirectEncoder;
 import hearthcast.protocol.message.WelcomeEncoder;
 import hearthcast.protocol.transfer.Segment;
@@ -72,16 +72,16 @@ class LookoutTest implements Directory, Dialer.Receiver, Requester {
 
     @Test
     void aLedgerThatOnlyRedirectsFailsButNotForAFormerId() {
-        repeat(8, () -> send(LEDGER, HOME + 1, new RecallEncoder()));
+        repeat(8, () -> send(LEDGER, HOME + 1, new AskHighestTermEncoder()));
         assertThat(complaints()).isEmpty();
 
         repeat(8, () -> {
-            send(LEDGER + 1, HOME, new RecallEncoder());
+            send(LEDGER + 1, HOME, new AskHighestTermEncoder());
             receive(LEDGER + 1, new RedirectEncoder());
         });
         assertThat(complaints()).containsExactly(new Subject(Service.LEDGER, LEDGER));
 
-        receive(LEDGER + 2, new RecalledEncoder());
+        receive(LEDGER + 2, new HighestTermEncoder());
         assertThat(complaints()).isEmpty();
     }
 

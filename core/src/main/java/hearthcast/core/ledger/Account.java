@@ -29,7 +29,7 @@ public final class Account {
         FRESH,
         REPEAT,
         TOO_OLD,
-        /** See {@link Doubt.Limit#WAIT}. */
+        /** See {@link UnreconciledRestore.Limit#WAIT}. */
         NOT_NOW,
 
         /** Fresh, though a later start of the box has been credited. */

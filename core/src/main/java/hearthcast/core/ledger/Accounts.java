@@ -19,7 +19,7 @@ public sealed class Accounts permits OldAccounts {
 
     // The reconcilers change these two.
     Periods periods;
-    Doubt doubt;
+    UnreconciledRestore doubt;
 
     private List<Ancestry.Fork> forks;
     private int ticks;
@@ -53,7 +53,7 @@ public sealed class Accounts permits OldAccounts {
      * For accounts from a backup. No period closes until a {@link Settlement} says what was paid since.
      *
      * @param hasLatestClose whether the restore saw the latest close, and these accounts are no older
-     * @param isCaughtUp see {@link Doubt.Basis}
+     * @param isCaughtUp see {@link UnreconciledRestore.Basis}
      */
     public Accounts doubted(boolean hasLatestClose, boolean isCaughtUp) {
         reconciler.doubt(hasLatestClose, isCaughtUp);
@@ -105,7 +105,7 @@ public sealed class Accounts permits OldAccounts {
             answers.putLong(balance(entry.recalled[recall]).receipts());
         }
         if (!reconciler.recallsRestore()) {
-            doubt = Doubt.none();
+            doubt = UnreconciledRestore.none();
         }
         return result;
     }
@@ -177,7 +177,7 @@ public sealed class Accounts permits OldAccounts {
     }
 
     /** Has a record remember a note's lease. False if it did already. */
-    boolean remembersAnew(Doubt.Note note) {
+    boolean remembersAnew(UnreconciledRestore.Note note) {
         return remember(toChange(note.key()), note.term(), note.depth(), note.number(), note.form())
                 .isFresh();
     }
@@ -241,7 +241,7 @@ public sealed class Accounts permits OldAccounts {
     void close(Periods.Closed period, long operatorMs) {
         int open = periods.open();
         periods = periods.close(period, operatorMs);
-        doubt = periods.open() == open ? doubt : Doubt.none();
+        doubt = periods.open() == open ? doubt : UnreconciledRestore.none();
     }
 
     private Account.Outcome credit(int run, int claim) {
@@ -263,7 +263,7 @@ public sealed class Accounts permits OldAccounts {
         boolean isSpare = outcome == Account.Outcome.REPEAT && form == Receipt.OF_RUN && takesSpares();
         if (isSpare || (outcome.isFresh() && doubt.takesNotes())) {
             Earned credit = new Earned(entry.boxes[run], isSpare ? 0 : 1, earned, entry.isCopy(claim) ? earned : 0);
-            doubt.add(new Doubt.Note(credit, term, entry.depths[run], number, form, false));
+            doubt.add(new UnreconciledRestore.Note(credit, term, entry.depths[run], number, form, false));
         }
         return outcome;
     }

@@ -8,8 +8,8 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
-import hearthcast.protocol.message.RecallDecoder;
-import hearthcast.protocol.message.RecalledEncoder;
+import hearthcast.protocol.message.AskHighestTermDecoder;
+import hearthcast.protocol.message.HighestTermEncoder;
 import hearthcast.protocol.message.RedirectEncoder;
 import hearthcast.protocol.message.SettledEncoder;
 import hearthcast.protocol.message.SubmitDecoder;
@@ -61,8 +61,8 @@ public final class Front implements Node {
     private final Outbound outbound = new Outbound();
     private final SubmitDecoder submit = new SubmitDecoder();
     private final SettledEncoder settled = new SettledEncoder();
-    private final RecallDecoder recall = new RecallDecoder();
-    private final RecalledEncoder recalled = new RecalledEncoder();
+    private final AskHighestTermDecoder recall = new AskHighestTermDecoder();
+    private final HighestTermEncoder recalled = new HighestTermEncoder();
     private final RedirectEncoder redirect = new RedirectEncoder();
     private final Mac mac = new Mac();
     private final LedgerEntry entry = new LedgerEntry();
@@ -96,7 +96,7 @@ public final class Front implements Node {
             counters.increment(FrontCounter.UNAUTHENTIC);
             return;
         }
-        if (inbound.type() == RecallDecoder.TEMPLATE_ID) {
+        if (inbound.type() == AskHighestTermDecoder.TEMPLATE_ID) {
             onRecall(length, from);
         } else {
             onSubmit(from, keyring);

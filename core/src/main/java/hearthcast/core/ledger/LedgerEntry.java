@@ -43,7 +43,7 @@ public final class LedgerEntry {
 
     static final int MAX_CLAIMS = 8_192;
 
-    /** Added to the outcome of a total whose leases are wanted one by one too; see {@link Doubt#takesSpares}. */
+    /** Added to the outcome of a total whose leases are wanted one by one too; see {@link UnreconciledRestore#takesSpares}. */
     static final byte PROVISIONAL = 0x40;
 
     static final byte CLAIMS = 1;
@@ -296,7 +296,7 @@ public final class LedgerEntry {
         }
 
         private Settlement readSettlement(ByteBuffer in) {
-            Doubt.Carried carried = Doubt.Carried.values()[in.get()];
+            UnreconciledRestore.Carried carried = UnreconciledRestore.Carried.values()[in.get()];
             boolean acceptsReplays = in.get() != 0;
             Moment ended = version == VERSION ? new Moment(in.getLong(), in.getLong()) : Moment.UNKNOWN;
             long receipts = in.getLong();

@@ -9,7 +9,7 @@ import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
-import hearthcast.protocol.message.RecalledDecoder;
+import hearthcast.protocol.message.HighestTermDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.Verdict;
@@ -77,8 +77,8 @@ public final class Outbox {
     private final Consumer<Receipt> listener = this::onStored;
     private final TwinWatch twin = new TwinWatch();
     private final TermIds terms;
-    private final Errand submission;
-    private final Errand recall;
+    private final LedgerCall submission;
+    private final LedgerCall recall;
     private final List<Outbox> former;
     private final boolean lends;
 
@@ -97,8 +97,8 @@ public final class Outbox {
         this.store = store;
         this.witness = witness;
         this.terms = new TermIds(env, store.highestTerm());
-        this.submission = new Errand(env, this::replicas, this::cutBatch, this::submit);
-        this.recall = new Errand(
+        this.submission = new LedgerCall(env, this::replicas, this::cutBatch, this::submit);
+        this.recall = new LedgerCall(
                 env, this::replicas, () -> true, (replica, id) -> new Submitter().recall(env, replica, me, id));
         if (store.mayLackReceipts()) {
             terms.onUnreadableReceipts();
@@ -227,7 +227,7 @@ public final class Outbox {
     public boolean onMessage(Inbound opened) {
         switch (opened.type()) {
             case SettledDecoder.TEMPLATE_ID -> onSettled(opened.read(new SettledDecoder()));
-            case RecalledDecoder.TEMPLATE_ID -> onRecalled(opened.read(new RecalledDecoder()));
+            case HighestTermDecoder.TEMPLATE_ID -> onRecalled(opened.read(new HighestTermDecoder()));
             case RedirectDecoder.TEMPLATE_ID -> {
                 RedirectDecoder redirect = opened.read(new RedirectDecoder());
                 submission.onRedirect(redirect);
@@ -275,7 +275,7 @@ public final class Outbox {
         new Submitter().send(env, replica, me, batch, inFlight, depthInFlight);
     }
 
-    private void onRecalled(RecalledDecoder recalled) {
+    private void onRecalled(HighestTermDecoder recalled) {
         if (!recall.awaits(recalled.batch())) {
             return;
         }
@@ -294,11 +294,11 @@ public final class Outbox {
         }
     }
 
-    private static long receiptsIn(RecalledDecoder recalled) {
+    private static long receiptsIn(HighestTermDecoder recalled) {
         if (recalled.limit() == recalled.buffer().capacity()) {
             return TwinWatch.UNTOLD;
         }
-        RecalledDecoder.EarnedDecoder earned = recalled.earned();
+        HighestTermDecoder.EarnedDecoder earned = recalled.earned();
         return earned.hasNext() ? earned.next().receipts() : TwinWatch.UNTOLD;
     }
 

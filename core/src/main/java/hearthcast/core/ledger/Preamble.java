@@ -7,13 +7,13 @@ import java.util.List;
  *
  * @param ticks its clock; see {@link Pendulum}
  */
-public record Preamble(Periods periods, Doubt doubt, List<Ancestry.Fork> forks, int ticks) {
+public record Preamble(Periods periods, UnreconciledRestore doubt, List<Ancestry.Fork> forks, int ticks) {
     /** Of a group whose clock has not started. */
-    public Preamble(Periods periods, Doubt doubt, List<Ancestry.Fork> forks) {
+    public Preamble(Periods periods, UnreconciledRestore doubt, List<Ancestry.Fork> forks) {
         this(periods, doubt, forks, 0);
     }
 
     public static Preamble founding() {
-        return new Preamble(Periods.NONE, Doubt.none(), List.of());
+        return new Preamble(Periods.NONE, UnreconciledRestore.none(), List.of());
     }
 }

@@ -124,8 +124,8 @@ final class CloneStory {
             claims = new LinkedHashSet<>(latestClose.claims);
             claims.addAll(ourClaims);
         }
-        apply(LedgerEntry.settling(
-                new Settlement(adopts ? names : List.of(), latest.history(), List.of(), Doubt.Carried.UNKNOWN, false)));
+        apply(LedgerEntry.settling(new Settlement(
+                adopts ? names : List.of(), latest.history(), List.of(), UnreconciledRestore.Carried.UNKNOWN, false)));
     }
 
     private void onCommit(byte[] committed) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ledger.LedgerWorld.Box;
 import hearthcast.protocol.auth.Mac;
-import hearthcast.protocol.message.RecallEncoder;
+import hearthcast.protocol.message.AskHighestTermEncoder;
 import hearthcast.protocol.wire.Outbound;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,7 @@ class StandingBackTest {
         Box box = world.new Box(10);
         int bytes = isOf060 ? Submitter.LEAST_RECALL_BYTES : Submitter.RECALL_BYTES;
         Outbound out = new Outbound();
-        RecallEncoder recall = out.begin(new RecallEncoder()).batch(7);
+        AskHighestTermEncoder recall = out.begin(new AskHighestTermEncoder()).batch(7);
         out.sendPadded(world.env(box.address), world.leader, recall, 10, 0, new Mac().use(box.me.key()), bytes);
 
         world.run(SECOND / 10);

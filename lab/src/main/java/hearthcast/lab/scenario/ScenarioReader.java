@@ -1,6 +1,6 @@
 package hearthcast.lab.scenario;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.toml.Table;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.SegmentKey;

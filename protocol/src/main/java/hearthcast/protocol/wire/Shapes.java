@@ -6,11 +6,11 @@ import hearthcast.protocol.message.CapacityDecoder;
 import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.GroupSizeEncodingDecoder;
 import hearthcast.protocol.message.HeraldDecoder;
+import hearthcast.protocol.message.HighestTermDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.PollDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
-import hearthcast.protocol.message.RecalledDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
 import hearthcast.protocol.message.ReserveDecoder;
 import hearthcast.protocol.message.ReservedDecoder;
@@ -61,7 +61,7 @@ final class Shapes {
             case HeraldDecoder.TEMPLATE_ID -> HeraldDecoder.BLOCK_LENGTH;
             case SettledDecoder.TEMPLATE_ID -> SettledDecoder.BLOCK_LENGTH;
             case RedirectDecoder.TEMPLATE_ID -> RedirectDecoder.BLOCK_LENGTH;
-            case RecalledDecoder.TEMPLATE_ID -> RecalledDecoder.BLOCK_LENGTH;
+            case HighestTermDecoder.TEMPLATE_ID -> HighestTermDecoder.BLOCK_LENGTH;
             default -> -1;
         };
     }
@@ -82,8 +82,9 @@ final class Shapes {
                 group(sealed, at, PublishedDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
             case HeraldDecoder.TEMPLATE_ID -> group(sealed, at, HeraldDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
             case SettledDecoder.TEMPLATE_ID -> hasVerdicts(sealed, at);
-            case RecalledDecoder.TEMPLATE_ID ->
-                at == sealed.capacity() || group(sealed, at, RecalledDecoder.EarnedDecoder.sbeBlockLength()) != BROKEN;
+            case HighestTermDecoder.TEMPLATE_ID ->
+                at == sealed.capacity()
+                        || group(sealed, at, HighestTermDecoder.EarnedDecoder.sbeBlockLength()) != BROKEN;
             default -> true;
         };
     }

@@ -1,9 +1,9 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.client.hls.Pages;
-import hearthcast.client.hls.Pages.FilePage;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Pages.FilePage;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TrackLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -2,8 +2,8 @@ package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;

@@ -1,8 +1,8 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.client.hls.IndexDeltas;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.IndexDeltas;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.upload.EditionPart;
 import java.util.List;

@@ -1,8 +1,8 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TitleIndex.Rung;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex.Rung;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.live.LiveFiles;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.dash.LiveDash;
 import hearthcast.publisher.hls.LiveHls;

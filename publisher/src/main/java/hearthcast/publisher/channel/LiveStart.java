@@ -1,7 +1,7 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;

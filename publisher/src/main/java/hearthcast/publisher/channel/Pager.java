@@ -1,11 +1,11 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.client.hls.Pages;
-import hearthcast.client.hls.Pages.FilePage;
-import hearthcast.client.hls.Pages.TextPage;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Pages.FilePage;
+import hearthcast.client.index.Pages.TextPage;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.live.LiveFiles;
 import java.io.IOException;

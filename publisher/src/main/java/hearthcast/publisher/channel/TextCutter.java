@@ -1,8 +1,8 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.client.hls.Pages;
-import hearthcast.client.hls.Pages.TextPage;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Pages.TextPage;
+import hearthcast.client.index.TitleIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

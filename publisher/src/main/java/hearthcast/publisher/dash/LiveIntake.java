@@ -1,6 +1,6 @@
 package hearthcast.publisher.dash;
 
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.dash.LiveLane.Dating;
 import hearthcast.publisher.dash.LiveLane.Haul;
 import hearthcast.publisher.dash.LiveLane.Part;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.dash;
 
-import hearthcast.client.hls.MpdEvents;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.MpdEvents;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.read.Locator;

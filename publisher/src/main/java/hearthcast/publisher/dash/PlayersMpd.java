@@ -2,8 +2,8 @@ package hearthcast.publisher.dash;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveFiles.Placed;

@@ -1,6 +1,6 @@
 package hearthcast.publisher.hls;
 
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.hls.LivePlaylist.Standing;
 import hearthcast.publisher.live.Adoption;

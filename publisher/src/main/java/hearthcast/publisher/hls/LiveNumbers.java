@@ -1,6 +1,6 @@
 package hearthcast.publisher.hls;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.Playlist.Item;

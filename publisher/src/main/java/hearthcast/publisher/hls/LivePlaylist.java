@@ -1,7 +1,7 @@
 package hearthcast.publisher.hls;
 
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;

@@ -1,8 +1,8 @@
 package hearthcast.publisher.hls;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.hls.LiveWindow.Listed;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.live.LiveTitle;

@@ -1,10 +1,10 @@
 package hearthcast.publisher.hls;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.Skipped;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.Skipped;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.hls.LiveHistory.Promises;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;

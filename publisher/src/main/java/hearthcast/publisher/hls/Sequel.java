@@ -1,6 +1,6 @@
 package hearthcast.publisher.hls;
 
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.read.PublishedNames;
 import java.util.Map;

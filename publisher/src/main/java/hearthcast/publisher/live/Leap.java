@@ -1,6 +1,6 @@
 package hearthcast.publisher.live;
 
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;

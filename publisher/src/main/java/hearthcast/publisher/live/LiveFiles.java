@@ -1,10 +1,10 @@
 package hearthcast.publisher.live;
 
-import static hearthcast.client.hls.TrackLayout.versioned;
+import static hearthcast.client.index.TrackLayout.versioned;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;

@@ -1,6 +1,6 @@
 package hearthcast.publisher.live;
 
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.publisher.read.Reference;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.live;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles.Placed;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;

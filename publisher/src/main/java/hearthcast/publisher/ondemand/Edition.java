@@ -1,11 +1,11 @@
 package hearthcast.publisher.ondemand;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlayingOrder;
-import hearthcast.client.hls.StatedStretch;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Title;

@@ -2,7 +2,7 @@ package hearthcast.publisher.ondemand;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Sites;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.SegmentKey;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.ondemand;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Piece;
+import hearthcast.client.index.Piece;
 import hearthcast.common.io.Crc;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;

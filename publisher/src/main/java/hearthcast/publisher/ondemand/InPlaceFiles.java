@@ -3,9 +3,9 @@ package hearthcast.publisher.ondemand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.Input.Flag;
 import hearthcast.publisher.read.Input.Keys;

@@ -2,10 +2,10 @@ package hearthcast.publisher.ondemand;
 
 import static hearthcast.publisher.read.DashPackage.SLIVER_MS;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.StatedStretch;
-import hearthcast.client.hls.StatedStretch.Bytes;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.StatedStretch.Bytes;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition;

@@ -1,10 +1,10 @@
 package hearthcast.publisher.ondemand;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Piece;
 import hearthcast.client.hls.PlayingOrder;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;

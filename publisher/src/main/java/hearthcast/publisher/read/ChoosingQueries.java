@@ -2,7 +2,7 @@ package hearthcast.publisher.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.source.HttpSource;

@@ -1,8 +1,8 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.StatedStretch;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Reference.Kind;

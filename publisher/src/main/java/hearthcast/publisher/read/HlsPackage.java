@@ -3,7 +3,7 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.StatedStretch;
+import hearthcast.client.index.StatedStretch;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Playlist.Item;
 import hearthcast.publisher.read.Reference.Kind;

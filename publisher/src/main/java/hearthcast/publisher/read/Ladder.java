@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.TitleIndex.Rung;
+import hearthcast.client.index.TitleIndex.Rung;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.read.Rendition.Grade;
 import hearthcast.publisher.read.Rendition.Segment;

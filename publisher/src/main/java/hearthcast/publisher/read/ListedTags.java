@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Reference.Kind;
 import java.nio.file.InvalidPathException;

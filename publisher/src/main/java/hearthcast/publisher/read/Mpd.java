@@ -3,7 +3,7 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.MpdPeriods;
+import hearthcast.client.index.MpdPeriods;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.server.source.Urls;
 import java.math.BigDecimal;

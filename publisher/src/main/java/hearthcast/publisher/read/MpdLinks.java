@@ -3,7 +3,7 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.server.format.FileRole;

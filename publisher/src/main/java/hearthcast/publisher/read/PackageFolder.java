@@ -1,7 +1,7 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.server.source.HttpSource.Stat;
 import java.io.EOFException;

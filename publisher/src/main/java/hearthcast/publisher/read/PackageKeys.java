@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import java.util.Set;
 import java.util.regex.Pattern;
 

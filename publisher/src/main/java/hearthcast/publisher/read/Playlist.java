@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.publisher.read.Rendition.Grade;
 import hearthcast.publisher.read.Rendition.Segment;
 import hearthcast.server.format.FileRole;

@@ -3,9 +3,9 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.GatewayLink;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.GatewayLink;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Playlist.Item;

@@ -1,8 +1,8 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;

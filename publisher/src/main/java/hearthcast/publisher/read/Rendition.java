@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.StatedStretch;
+import hearthcast.client.index.StatedStretch;
 import hearthcast.server.format.FileRole;
 import java.util.List;
 import java.util.Set;

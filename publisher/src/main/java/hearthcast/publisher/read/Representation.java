@@ -1,8 +1,8 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.MpdTemplates;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.MpdTemplates;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.publisher.read.Mpd.Period;
 import hearthcast.publisher.read.Reference.Kind;

@@ -3,7 +3,7 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.TokenTrials.Suspect;
 import hearthcast.server.format.Format;
 import hearthcast.server.source.Cookies.Cookie;
@@ -78,7 +78,7 @@ final class SourceTokens {
     private static final Pattern PIECE = Pattern.compile("[^\\s\"<>]++");
     private static final Pattern LINK = Pattern.compile("://[^\\s\"<]*+");
 
-    private record Doubt(Pattern spellings, BooleanSupplier isCredential) {}
+    private record UnreconciledRestore(Pattern spellings, BooleanSupplier isCredential) {}
 
     private final boolean isPrivate;
     private final @Nullable URI top;
@@ -87,7 +87,7 @@ final class SourceTokens {
     private final Set<String> spellings = new HashSet<>();
 
     /** The values that may stand somewhere by chance, each with what tells whether it is a credential. */
-    private final Map<String, Doubt> doubts = new HashMap<>();
+    private final Map<String, UnreconciledRestore> doubts = new HashMap<>();
 
     /** Those of folders, which a link may have if {@link WaysOut} lets it. */
     private final Set<String> folders = new HashSet<>();
@@ -247,14 +247,14 @@ final class SourceTokens {
                 && SURE_CREDENTIAL.matcher(name).find()
                 && value.length() >= LEAST_WORD_CHARS
                 && !value.matches("(?i)true|false|none|null")) {
-            doubts.put(value, new Doubt(patternOf(value), () -> true));
+            doubts.put(value, new UnreconciledRestore(patternOf(value), () -> true));
         }
     }
 
     private void doubt(String value, @Nullable URI url, @Nullable Header header) {
         if (isPrivate && url != null && value.length() >= LEAST_WORD_CHARS && !spellings.contains(value)) {
             Suspect suspect = new Suspect(value, url, header);
-            doubts.computeIfAbsent(value, _ -> new Doubt(patternOf(value), () -> admits.test(suspect)));
+            doubts.computeIfAbsent(value, _ -> new UnreconciledRestore(patternOf(value), () -> admits.test(suspect)));
         }
     }
 

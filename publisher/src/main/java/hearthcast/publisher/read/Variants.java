@@ -1,6 +1,6 @@
 package hearthcast.publisher.read;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import hearthcast.publisher.read.Playlist.Item;
 import hearthcast.publisher.read.Reference.Kind;
 import java.net.URI;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import hearthcast.publisher.read.Input.Keys;
 import hearthcast.publisher.read.KeyParameters.Use;
 import hearthcast.server.source.Urls;

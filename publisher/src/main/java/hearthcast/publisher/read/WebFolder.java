@@ -1,8 +1,8 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.common.io.Sha256;
 import hearthcast.publisher.read.Input.Flag;
 import hearthcast.publisher.read.Locator.Found;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Dom;
+import hearthcast.client.index.Dom;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;

@@ -7,7 +7,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.Listing;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;

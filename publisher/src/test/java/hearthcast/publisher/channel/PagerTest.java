@@ -3,8 +3,8 @@ package hearthcast.publisher.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.upload.EditionPart;

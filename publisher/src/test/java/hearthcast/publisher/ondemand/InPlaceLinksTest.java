@@ -5,8 +5,8 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.EditionPart;

@@ -2,7 +2,7 @@ package hearthcast.publisher.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;

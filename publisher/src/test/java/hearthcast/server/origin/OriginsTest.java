@@ -11,7 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;

@@ -4,7 +4,7 @@ import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.ClusterSpec;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.upload.Claim;
 import hearthcast.publisher.upload.OriginClient;

@@ -6,7 +6,7 @@ import hearthcast.client.directory.EditionStamps;
 import hearthcast.client.directory.Mark;
 import hearthcast.client.directory.Publication;
 import hearthcast.client.directory.ServerSettings;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;

@@ -1,8 +1,8 @@
 package hearthcast.server.control;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.Uris;
 
 /** A fallback for every title, with a place for its name. */
 public final class DefaultFallback {

@@ -7,7 +7,7 @@ import hearthcast.client.admin.ServerStatus.Sample;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.hls.Tab;
+import hearthcast.client.index.Tab;
 import hearthcast.core.catalog.Region;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.server.bootstrap.ClusterBuilder;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class DoubtsTest {
+class PollTriggersTest {
     private static final long SECOND = 1_000_000;
 
-    private final Doubts doubts = new Doubts();
+    private final PollTriggers doubts = new PollTriggers();
 
     @Test
     void doubtsThatBringNothingAreHeededEverLessOftenUntilANewVersionOrAQuietSpell() {

@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import hearthcast.common.io.Crc;
 import hearthcast.core.catalog.SegmentKey;

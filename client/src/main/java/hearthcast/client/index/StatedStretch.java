@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import hearthcast.core.catalog.SegmentKey;
 import java.util.Collection;
@@ -43,12 +43,12 @@ public record StatedStretch(
             return new Segment(piece.track(), piece.sequence());
         }
 
-        long key(int title) {
+        public long key(int title) {
             return SegmentKey.of(title, track, sequence);
         }
     }
 
-    static StatedStretch untimed(Bytes initialization, List<Segment> segments) {
+    public static StatedStretch untimed(Bytes initialization, List<Segment> segments) {
         return new StatedStretch(initialization, segments, UNKNOWN, UNKNOWN, UNKNOWN, true);
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * held open. Credit given since was paid just if the accounts saved at that close remember its lease, so the group notes
  * each lease. Those accounts may turn up late, so it goes on until it closes a period itself, or has no more room.
  */
-public final class Doubt {
+public final class UnreconciledRestore {
     /** About 100 MB. */
     static final int MAX_NOTES = 1 << 20;
 
@@ -89,14 +89,14 @@ public final class Doubt {
     private Limit limit;
     private int size;
 
-    public Doubt(List<Earned> open, Limit limit, List<Note> notes) {
+    public UnreconciledRestore(List<Earned> open, Limit limit, List<Note> notes) {
         this.open = List.copyOf(open);
         this.limit = limit;
         notes.forEach(this::put);
     }
 
-    public static Doubt none() {
-        return new Doubt(List.of(), Limit.FORGOTTEN, List.of());
+    public static UnreconciledRestore none() {
+        return new UnreconciledRestore(List.of(), Limit.FORGOTTEN, List.of());
     }
 
     /** What the next period after its basis would have paid. While there are notes, it is all open credit but theirs. */
@@ -119,14 +119,14 @@ public final class Doubt {
     }
 
     /** Changes this one. */
-    public Doubt with(@Nullable Basis newBasis, Limit newLimit) {
+    public UnreconciledRestore with(@Nullable Basis newBasis, Limit newLimit) {
         basis = newBasis;
         limit = newLimit;
         return this;
     }
 
-    Doubt copy() {
-        return new Doubt(open, limit, notes()).with(basis, limit);
+    UnreconciledRestore copy() {
+        return new UnreconciledRestore(open, limit, notes()).with(basis, limit);
     }
 
     boolean isEmpty() {
@@ -194,8 +194,8 @@ public final class Doubt {
     }
 
     /** This doubt in a backup that has been restored in turn, given its open period. */
-    Doubt carriedOver(List<Earned> openNow, Limit next) {
-        Doubt carried = new Doubt(open, next, List.of());
+    UnreconciledRestore carriedOver(List<Earned> openNow, Limit next) {
+        UnreconciledRestore carried = new UnreconciledRestore(open, next, List.of());
         if (takesNotes()) {
             notes().forEach(note ->
                     carried.put(new Note(note.credit, note.term, note.depth, note.number, note.form, true)));
@@ -211,12 +211,12 @@ public final class Doubt {
     }
 
     /** What is left once the group is reconciled. Carried credit is never dropped alone: the rest would pass for all. */
-    Doubt settled(List<Earned> stillOpen, Basis next) {
+    UnreconciledRestore settled(List<Earned> stillOpen, Basis next) {
         if (!next.awaitsLeases() && carry() != GroupStanding.Carry.NONE) {
             return none();
         }
         Limit whenFull = next.awaitsLeases() ? Limit.WAIT : Limit.FORGET;
-        return new Doubt(stillOpen, limit, notes()).with(next, takesNotes() ? whenFull : Limit.FORGOTTEN);
+        return new UnreconciledRestore(stillOpen, limit, notes()).with(next, takesNotes() ? whenFull : Limit.FORGOTTEN);
     }
 
     /** Gives up some notes of carried credit, and returns that credit. */

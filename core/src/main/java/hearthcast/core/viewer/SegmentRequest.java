@@ -6,7 +6,7 @@ import hearthcast.core.pool.Pools;
 import org.jspecify.annotations.Nullable;
 
 /** One segment that the player has asked for or is expected to: the rung that is tried, and the lowest as insurance. */
-final class Want {
+final class SegmentRequest {
     /** What the lowest rung is allowed beyond its bytes and round trips, and where only the line holds the upper one up. */
     private static final long RESERVE_US = 600_000;
 
@@ -57,7 +57,7 @@ final class Want {
     private final Steering steering;
     private final Turns turns;
 
-    Want(Pools home, Steering steering, Turns turns, Pool pool, int sequence) {
+    SegmentRequest(Pools home, Steering steering, Turns turns, Pool pool, int sequence) {
         this.home = home;
         this.steering = steering;
         this.turns = turns;
@@ -182,8 +182,8 @@ final class Want {
     }
 
     /** Gives its spare a want of its own. A player that steps down in mid-segment asks for the same one again. */
-    Want split() {
-        Want other = new Want(home, steering, turns, pool, sequence);
+    SegmentRequest split() {
+        SegmentRequest other = new SegmentRequest(home, steering, turns, pool, sequence);
         other.best = low;
         other.dueAt(dueUs + pool.reel.periodUs());
         low = null;

@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;

@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import java.io.IOException;
 import java.nio.file.Files;

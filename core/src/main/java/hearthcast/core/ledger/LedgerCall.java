@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * <p>Silence moves it to the next replica, and a redirect to the leader. Once every replica has been tried, waits
  * double up to a ceiling, so a fleet that outlasts an outage knocks at about its usual rate and returns spread out.
  */
-final class Errand {
+final class LedgerCall {
     private static final long FIRST_WAIT_US = 1_500_000;
     private static final long LONGEST_WAIT_US = 20_000_000;
     private static final long UNPREPARED_WAIT_US = 5_000_000;
@@ -38,7 +38,7 @@ final class Errand {
     private boolean followedRedirect;
 
     /** {@code prepare} is called before each new request, and again a little later if it has none yet. */
-    Errand(Env env, Supplier<List<Long>> replicas, BooleanSupplier prepare, Request request) {
+    LedgerCall(Env env, Supplier<List<Long>> replicas, BooleanSupplier prepare, Request request) {
         this.env = env;
         this.replicas = replicas;
         this.prepare = prepare;

@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import hearthcast.protocol.Scatter;
 import java.io.ByteArrayOutputStream;

@@ -1,9 +1,9 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.StatedStretch.Bytes;
-import hearthcast.client.hls.StatedStretch.Segment;
+import hearthcast.client.index.StatedStretch.Bytes;
+import hearthcast.client.index.StatedStretch.Segment;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -75,7 +75,7 @@ public record TitleIndex(
     private static final int PAGED_FORMAT = 4;
 
     /** Before the third format, an order of play was a text under this name and its track's number. */
-    static final String EARLIER_ORDERS = "hearthcast-order//";
+    public static final String EARLIER_ORDERS = "hearthcast-order//";
 
     private static final int HAS_INLINE = 1;
     private static final int HAS_CHECKSUM = 2;

@@ -1,4 +1,4 @@
-package hearthcast.client.hls;
+package hearthcast.client.index;
 
 import hearthcast.core.catalog.Track;
 import java.util.regex.Pattern;

@@ -7,7 +7,7 @@ import hearthcast.protocol.Times;
  * Decides which signs that a home's directory is old are worth a poll. Other homes can cause such signs, and a server may be
  * the one that is behind, so they are heeded ever less often while the polls bring nothing. Thread-safe.
  */
-final class Doubts {
+final class PollTriggers {
     private static final long FIRST_PAUSE_US = 500_000;
     private static final long LONGEST_PAUSE_US = 30_000_000;
 
