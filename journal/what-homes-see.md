@@ -68,6 +68,7 @@ It keeps away if one is twice as fast, and says so if one is four times as fast.
 
 One origin of three had a tenth of the line that its homes needed. Before, 16 and 26 requests of about 580 were refused from 20 s into the fault, and `status` passed. Now none was: the origin sent nothing, and `status` named it.
 The mark of 2% downgraded was missed, with 4% and 16%, at a load of 227 on 32 cores. Those downgrades fell on 18 of the 24 homes, after all had left the slow origin.
+A second run, at a load of 130 to 220, downgraded 2 of 618 and refused 1, so it missed too. With a third of the line, at a load of up to 590, 5 of 863 were refused and half were downgraded. None ran on a quiet machine.
 
 ## The floating address
 
