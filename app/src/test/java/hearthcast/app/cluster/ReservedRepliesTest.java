@@ -64,7 +64,6 @@ class ReservedRepliesTest extends LedgerStories {
                     "the ledger and control have lent most of their floors",
                     () -> isBetween(sum(cluster.spec().ledgers(), limit), 1, Floors.LEAST_OF_LEDGER * 2)
                             && isBetween(sum(cluster.spec().controls(), limit), 1, Floors.LEAST_OF_CONTROL * 2));
-            double idle = withheldAt(origin);
 
             TestCluster.eventually("it has made room for more than a replica's floor", () -> {
                 enrol(6);
@@ -72,7 +71,7 @@ class ReservedRepliesTest extends LedgerStories {
                 for (Server replica : cluster.spec().controls()) {
                     most = Math.max(most, sum(List.of(replica), limit));
                 }
-                return most > Floors.LEAST_OF_CONTROL && withheldAt(origin) > Math.max(idle, most);
+                return most > Floors.LEAST_OF_CONTROL && withheldAt(origin) > most + 2 * Floors.LEAST_OF_SHARD;
             });
         }
     }
