@@ -47,6 +47,7 @@ public final class HostedServer implements Wiring {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress side;
+    private final SideEgress datagrams;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -61,6 +62,7 @@ public final class HostedServer implements Wiring {
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
         side = new SideEgress(rig, recorder("-side"));
+        datagrams = me.role() == Role.ORIGIN ? side : new SideEgress(rig, recorder("-placement"));
     }
 
     /** Serves until the process is ended. */
@@ -76,7 +78,7 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, datagrams);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
