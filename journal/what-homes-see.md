@@ -31,7 +31,7 @@ So each of a scheduler's two ports is reported on through the other. If both are
 |---|---|
 | Each scheduler, added up by whoever looks | A liar speaks at every scheduler and counts that often. The rule would be written three times: in Java, in the page and in the alerts. |
 | The accused server, told by schedulers | Liars could make that cost origins times schedulers. No origin can know that it is not the last. |
-| **Control's leader** | One rule, and it already decides which origins are absent. It asks eight schedulers a round for at most 2,048 voices each, and reads a server only while it is blamed. `status` fails anyway while there is no leader. |
+| **Control's leader** | One rule, and it already decides which origins are absent. It asks eight schedulers a round for at most 10,240 voices each, and reads a server only while it is blamed. `status` fails anyway while there is no leader. |
 
 A scheduler keeps the 128 networks with the lowest salted hashes. For a beat from any other, a shard pays one hash and one comparison. A limit on the rate of words would have let liars use it up.
 
@@ -45,6 +45,10 @@ A scheduler keeps the 128 networks with the lowest salted hashes. For a beat fro
 | An origin that takes connections and sends nothing was held back for 2% of the time. A retest wiped the request that was still open. | A retest waits until the request has become a miss |
 | A home behind a firewall tries every origin, so it alone speaks of the idle ones, and could have had them held back | A home that all of a kind fail counts only if most are like it |
 | Homes without UDP retry all night, while content ones say nothing | A home speaks only while it starts, plays or lends, and only of what it needed in the last minute |
+
+A review found two more, which the model then showed on 8 seeds of 8. Neither fix was run on real processes.
+Idle boxes held all 16 places of their network, so its frozen viewers went unheard. Now homes that play, fetch, earn or enrol each have 16 places of their own, and the network still has one vote.
+One liar's tiny uploads at one origin made a busy one look idle. Now it must be as far behind in bytes too, unless it starts no upload. Bytes are compared between origins, since a slow one may fill a small share.
 
 A grace after each restart would have had to be 95 s, the life of a complaint. Instead a word has its age, and counts only if the judge saw the server at work by then.
 
@@ -97,5 +101,6 @@ Nothing was found of a cluster with no homes, of a healthy one, while the homes'
 ## What it cannot tell
 
 - A liar who blames an idle server that no other network needs looks just like the one box of a hidden ledger. It gets an alarm, and an idle origin's share goes to busy ones.
-- Within one network there is only the majority. A fault that hits a few homes of a single address is not named.
+- A liar who really fetches four times what an origin sends, from another, can still make it look idle, if no other network speaks for it.
+- Within one network there is only the majority of those that came first. A fault that hits a few homes of a single address is not named.
 - One hidden ledger replica of three, or one of control, harms nobody and is not named. Nor is a failure to renew keys.

@@ -32,6 +32,7 @@ final class OwnCounts {
     private static final String SHARE = "origin_cap_bytes_per_second";
     private static final String ENROLLED = "control_enrolled";
     private static final String UPLOADS = "origin_uploads";
+    private static final String SENT = "origin_egress_bytes";
 
     private record Reading(long atMs, ServerStatus status) {}
 
@@ -93,14 +94,7 @@ final class OwnCounts {
             case ENROLMENT -> true;
             case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0;
             case LEDGER -> receiptsWait(servers) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
-            case ORIGIN ->
-                hasHadShare(servers.getFirst())
-                        && rate(servers, SHORT_MS, UPLOADS)
-                                <= IDLE_SHARE
-                                        * origins.stream()
-                                                .mapToDouble(this::uploadsPerS)
-                                                .max()
-                                                .orElse(0);
+            case ORIGIN -> hasHadShare(servers.getFirst()) && isIdle(servers.getFirst(), origins);
         };
     }
 
@@ -146,8 +140,26 @@ final class OwnCounts {
 
     private boolean isCapFull(List<Server> origins) {
         return rate(origins, SHORT_MS, "origin_leases_over_backlog") > 0
-                || rate(origins, SHORT_MS, "origin_egress_bytes") + now(origins, "origin_placement_bytes_per_second")
+                || rate(origins, SHORT_MS, SENT) + now(origins, "origin_placement_bytes_per_second")
                         >= FULL_SHARE * now(origins, SHARE);
+    }
+
+    /**
+     * Uploads alone do not tell, since a liar can take up many tiny ones at another origin. Nor do bytes alone, since an origin that
+     * serves no home still sends some.
+     */
+    private boolean isIdle(Server origin, List<Server> origins) {
+        return rate(List.of(origin), SHORT_MS, UPLOADS) == 0
+                || (isFarBehind(origin, origins, UPLOADS) && isFarBehind(origin, origins, SENT));
+    }
+
+    private boolean isFarBehind(Server origin, List<Server> origins, String counter) {
+        double highest = origins.stream()
+                .mapToDouble(other -> rate(List.of(other), SHORT_MS, counter))
+                .filter(rate -> !Double.isNaN(rate))
+                .max()
+                .orElse(0);
+        return rate(List.of(origin), SHORT_MS, counter) <= IDLE_SHARE * highest;
     }
 
     /** Without one it is idle anyway. */

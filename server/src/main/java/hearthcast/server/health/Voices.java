@@ -1,6 +1,7 @@
 package hearthcast.server.health;
 
 import hearthcast.client.health.Subject;
+import hearthcast.client.health.Subject.Service;
 import hearthcast.client.health.Word;
 import hearthcast.core.scheduler.Hearing;
 import hearthcast.protocol.Address;
@@ -15,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /**
  * What a sample of one scheduler's homes has said last. It keeps the networks whose salted hashes are lowest, and a few homes of
- * each, so its size is fixed, and a network gains nothing by speaking often or with many ids. Thread-safe.
+ * each on each topic, so its size is fixed, and a network gains nothing by speaking often or with many ids. Thread-safe.
  */
 public final class Voices implements Hearing {
     /** A scheduler's route for {@link #recent}. */
@@ -24,7 +25,15 @@ public final class Voices implements Hearing {
     /** A fault that reaches a twentieth of them passes for one of a fifth once in a billion samples. */
     static final int MOST_NETWORKS = 128;
 
+    /** On one topic. */
     static final int MOST_HOMES_OF_NETWORK = 16;
+
+    /**
+     * What an idle box does not speak of. A voice's topic is the first of these that it names, and those that name none share one more.
+     * So the many that are idle cannot keep out the few that play, fetch, earn or enrol.
+     */
+    private static final List<Service> TOPICS =
+            List.of(Service.PLAY, Service.ORIGIN, Service.LEDGER, Service.ENROLMENT);
 
     /** A box beats within this time. */
     private static final long KEPT_MS = 35_000;
@@ -48,9 +57,11 @@ public final class Voices implements Hearing {
         }
     }
 
+    private record Place(int topic, Voice voice) {}
+
     private final long salt;
     private final LongSupplier clockMs;
-    private final NavigableMap<Long, Map<Long, Voice>> byRank = new TreeMap<>();
+    private final NavigableMap<Long, Map<Long, Place>> byRank = new TreeMap<>();
     private volatile long lastRank = Long.MAX_VALUE;
 
     public Voices(long salt, LongSupplier clockMs) {
@@ -71,17 +82,14 @@ public final class Voices implements Hearing {
             return;
         }
         long network = network(address);
-        Map<Long, Voice> homes = byRank.computeIfAbsent(rank(network), _ -> new HashMap<>());
-        if (words.isEmpty()) {
-            homes.remove(home);
-        } else if (homes.size() < MOST_HOMES_OF_NETWORK || homes.containsKey(home)) {
-            homes.put(
-                    home,
-                    new Voice(
-                            home,
-                            network,
-                            clockMs.getAsLong(),
-                            words.stream().limit(Word.MOST).toList()));
+        Map<Long, Place> homes = byRank.computeIfAbsent(rank(network), _ -> new HashMap<>());
+        List<Long> kept = words.stream().limit(Word.MOST).toList();
+        int topic = topicOf(kept);
+        homes.remove(home);
+        long taken =
+                homes.values().stream().filter(place -> place.topic == topic).count();
+        if (!kept.isEmpty() && taken < MOST_HOMES_OF_NETWORK) {
+            homes.put(home, new Place(topic, new Voice(home, network, clockMs.getAsLong(), kept)));
         }
         if (homes.isEmpty()) {
             byRank.remove(rank(network));
@@ -103,14 +111,23 @@ public final class Voices implements Hearing {
     public synchronized List<Voice> recent() {
         long nowMs = clockMs.getAsLong();
         List<Voice> voices = new ArrayList<>();
-        for (Map<Long, Voice> homes : byRank.values()) {
-            homes.values().removeIf(voice -> !voice.isRecent(nowMs));
-            homes.values().forEach(voice -> voices.add(voice.shifted(-nowMs)));
+        for (Map<Long, Place> homes : byRank.values()) {
+            homes.values().removeIf(place -> !place.voice.isRecent(nowMs));
+            homes.values().forEach(place -> voices.add(place.voice.shifted(-nowMs)));
         }
         if (byRank.values().removeIf(Map::isEmpty)) {
             lastRank = Long.MAX_VALUE;
         }
         return voices;
+    }
+
+    private static int topicOf(List<Long> words) {
+        return words.stream()
+                .flatMap(packed -> Word.unpack(packed).stream())
+                .mapToInt(word -> TOPICS.indexOf(word.subject().service()))
+                .filter(topic -> topic >= 0)
+                .min()
+                .orElse(TOPICS.size());
     }
 
     private long rank(long network) {

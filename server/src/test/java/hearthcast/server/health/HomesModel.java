@@ -29,6 +29,12 @@ import java.util.stream.Collectors;
 
 /** A cluster and its homes in steps of a second. Homes' experience, schedulers' samples and the judge are the real ones. */
 final class HomesModel {
+    /** Small, so that no fleet here fills the cap. */
+    private static final int SEGMENT_BYTES = 1_000;
+
+    /** What an origin sends other servers, even while it is hidden from homes. */
+    private static final int CHATTER_BYTES_PER_S = 10;
+
     final class Household {
         final long id = homes.size() + 1L;
         final long address;
@@ -38,6 +44,7 @@ final class HomesModel {
         final Map<Subject, Long> avoidedUntilS = new HashMap<>();
         boolean isLineDead;
         boolean isLineThin;
+        boolean saysNothing;
         private boolean isUnpaid;
         private Subject member;
         private Subject source = subjects(Service.DIRECTORY).get((int) (id % 2));
@@ -114,6 +121,9 @@ final class HomesModel {
             if (gets(subject)) {
                 experience.onServed(subject);
                 count(serverOf(subject), counter, 1);
+                if (subject.service() == Service.ORIGIN) {
+                    count(serverOf(subject), "origin_egress_bytes", SEGMENT_BYTES);
+                }
             }
             return gets(subject);
         }
@@ -123,7 +133,7 @@ final class HomesModel {
         }
 
         private void tell(Subject to, List<Long> words) {
-            samples.get(serverOf(to)).hear(id, address, words);
+            samples.get(serverOf(to)).hear(id, address, saysNothing ? List.of() : words);
         }
     }
 
@@ -185,6 +195,14 @@ final class HomesModel {
         });
     }
 
+    /** Somebody takes up so many tickets there every 5 s, each for a sliver of a segment. */
+    void addTinyUploads(Subject origin, int count) {
+        lies.add(() -> {
+            count(serverOf(origin), "origin_uploads", count);
+            count(serverOf(origin), "origin_egress_bytes", count * SEGMENT_BYTES / 64.0);
+        });
+    }
+
     void tryToEnrol(int network, boolean isAnswered) {
         if (isAnswered) {
             count(spec.controls().getLast(), "control_enrolled", 1);
@@ -218,6 +236,7 @@ final class HomesModel {
                 lies.forEach(Runnable::run);
             }
             homes.forEach(Household::step);
+            spec.origins().forEach(origin -> count(origin, "origin_egress_bytes", CHATTER_BYTES_PER_S));
             if (nowS % 2 == 0) {
                 long nowMs = nowS * 1_000;
                 List<Voices.Voice> voices = spec.regions().getFirst().schedulers().stream()

@@ -265,6 +265,49 @@ class JudgeTest {
         model.run(60, JudgeTest::noAlarm);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void viewersAreHeardThoughIdleBoxesOfTheirNetworkCameFirst(long seed) {
+        HomesModel model = new HomesModel(seed, 2);
+        for (int box = 0; box < 100; box++) {
+            model.add(0, false, true);
+        }
+        model.run(60, JudgeTest::noAlarm);
+        model.withHomes(4, 1).run(30, JudgeTest::noAlarm);
+
+        model.isCapFull = true;
+        model.run(30);
+
+        assertThat(model.judgement.findings()).containsExactly(new Failing("north", Cause.CAP_FULL, "", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLiarWhoSwellsOneOriginsCountOfUploadsCannotMakeAnotherLookIdle(long seed) {
+        HomesModel model = new HomesModel(seed, 2).withHomes(40, 1);
+        model.homes.forEach(home -> home.saysNothing = true);
+        Subject blamed = model.subjects(Service.ORIGIN).getFirst();
+        Subject praised = model.subjects(Service.ORIGIN).getLast();
+        model.addLiars(
+                1,
+                LIARS_NETWORK,
+                () -> List.of(new Word(blamed, Outcome.FAILED, 0).pack(), new Word(praised, Outcome.SERVED, 0).pack()));
+        model.addTinyUploads(praised, 400 + 100 * (int) seed);
+
+        model.run(120, JudgeTest::noAlarm);
+    }
+
+    @Test
+    void originsThatAreAllHiddenFromOneNetworkAreNamedThoughTheyAllSendAlike() {
+        HomesModel model = new HomesModel(0, 2).withHomes(12, 1);
+        model.run(30, JudgeTest::noAlarm);
+
+        model.isHidden = (_, subject) -> subject.service() == Service.ORIGIN;
+        model.run(90);
+
+        assertThat(names(model.judgement)).contains("origin-0", "origin-1");
+    }
+
     @Test
     void noServerIsAskedAnythingWhileHomesAreContentOrThereAreNone() {
         for (int homes : new int[] {0, 20}) {
