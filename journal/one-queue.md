@@ -1,0 +1,46 @@
+# One queue for all tests
+
+**Problem.** The tests took 42 minutes on 32 cores, and kept about three of them busy. Maven ran the modules one after another, each waited for its slowest
+class, and the real-time tests of each module then ran in a round of their own.
+
+**The roofline.** With a JVM for each group of classes, a run takes 13,700 CPU-seconds: 7.1 minutes of 32 cores. Compiling and listing add 55 s.
+The vCPUs seem to be hyperthreads: the same test costs about half as much again when all are busy.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Maven's `-T`, with Surefire's forks | Not built. A module's tests still hold up the modules above it, and nothing keeps cores for a real-time test. |
+| A JVM for each class | 385 JVMs. A class that starts Ratis and TLS spends 25 to 30 CPU-seconds on cold code, so short classes are now gathered into jobs of a minute. |
+| Long classes split by hand | Done for control's and the ledger's restores, which were also hard to read. The queue splits the rest by method, from recorded times. |
+| One queue, admitting by recorded load | About 14 minutes. 17 cores were set aside and under half busy, while 70 to 130 threads queued on the other 15. Times recorded under load understate load, so the overload feeds itself. |
+| **Admit by measured idleness, and let tests in virtual time take what is left on any core** | RESULT |
+
+Tests in virtual time are a third of the CPU, and cannot fail for standing still. They run under `SCHED_IDLE`, which gives way at once. Tests that wait for threads do
+not, since a thread that starves while it holds a lock would time them out.
+
+## What each smaller change gained alone
+
+| Change | CPU-seconds before | After |
+|---|--:|--:|
+| Later optimising in test JVMs: `RestoreCatalogTest` | 78 | 62 |
+| The same: `CommandLineTest` | 32 | 23 |
+| The same: `OverloadTest`, a simulation | 116 | 100 |
+| No optimising at all, for those three (not kept) | 78, 32, 116 | 56, 17, 161 |
+| No optimising in Maven: one build | 111 | 71 |
+
+The first four ran side by side on a busy machine, once each; the last pair at different loads. `ReleaseTest` is the longest story, and its simulations now run beside its other examples: 384 s became 201 s, at different loads.
+
+## A wrong guess: nine cores for a drill
+
+`DrillTest` keeps its full size from nine cores up, and I took that for what it needs. It moves 450 MB a second through AES-GCM and SHA-256.
+
+| Cores, with the others busy | Refused or downgraded, per 100,000 | Against a limit of 1,000 |
+|---|--:|---|
+| 9 | 93,861 | |
+| 16 | 94,528 | |
+| 16, with 0.6.0 | 93,931 | So the new delivery core is not the cause |
+| All 32 | | Passed |
+
+All five promises held each time. So it keeps the whole machine, and runs first. Only its first 80 s are held to time, and the others start while its receipts drain.
+Saturated, a request cost 61 ms of CPU and 80% of the bytes were wasted: homes that are short of CPU do more work for less, which is a lead for the large drills.
