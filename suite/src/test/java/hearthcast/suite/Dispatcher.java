@@ -58,7 +58,7 @@ final class Dispatcher {
                 jobs.hasNext() && running.size() + released.size() < SEATS && !isMachineTaken(); ) {
             Job job = jobs.next();
             // Where nothing is set aside nothing is left idle, and a job that yields would outwait its timeout.
-            boolean yields = job.lane().onlyComputes() && !setAside.isEmpty();
+            boolean yields = job.need().onlyComputes() && !setAside.isEmpty();
             List<Integer> cores;
             if (job.ownCores() > 0) {
                 cores = ownCores(job);
@@ -148,7 +148,7 @@ final class Dispatcher {
         int most = all.size() * 3 / 4;
         for (Job job : jobs.stream().filter(job -> job.ownCores() <= most).toList()) {
             ownS += job.cost().wallS() * job.ownCores();
-            sharedS += job.lane().equals(Lane.SHARED) ? job.cost().cpuS() : 0;
+            sharedS += job.need().equals(CoreNeed.SHARED) ? job.cost().cpuS() : 0;
             largest = Math.max(largest, job.ownCores());
         }
         long share = Math.round(all.size() * ownS / Math.max(1, ownS + sharedS));

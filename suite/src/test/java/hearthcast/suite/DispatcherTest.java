@@ -21,7 +21,7 @@ class DispatcherTest {
                     .mapToObj(n -> new Job(
                             "module" + n,
                             List.of(),
-                            List.of(Lane.SHARED, Lane.SHARED, Lane.SHARED, Lane.SPARE, Lane.own(4), Lane.WHOLE_MACHINE)
+                            List.of(CoreNeed.SHARED, CoreNeed.SHARED, CoreNeed.SHARED, CoreNeed.SPARE, CoreNeed.own(4), CoreNeed.WHOLE_MACHINE)
                                     .get(random.nextInt(6)),
                             new Cost(random.nextInt(100), random.nextInt(400))))
                     .toList();
@@ -59,12 +59,12 @@ class DispatcherTest {
         RecordedTimes times =
                 new RecordedTimes(Map.of("Long#a", minute, "Long#b", minute, "Story#a", minute, "Story#b", minute));
         List<Unit> units = List.of(
-                new Unit("1", "Long", "a", false, Lane.SHARED),
-                new Unit("2", "Long", "b", false, Lane.SHARED),
-                new Unit("3", "Long", "unrecorded", false, Lane.SHARED),
-                new Unit("4", "Long", "timed", false, Lane.own(4)),
-                new Unit("5", "Story", "a", true, Lane.SHARED),
-                new Unit("6", "Story", "b", true, Lane.SHARED));
+                new Unit("1", "Long", "a", false, CoreNeed.SHARED),
+                new Unit("2", "Long", "b", false, CoreNeed.SHARED),
+                new Unit("3", "Long", "unrecorded", false, CoreNeed.SHARED),
+                new Unit("4", "Long", "timed", false, CoreNeed.own(4)),
+                new Unit("5", "Story", "a", true, CoreNeed.SHARED),
+                new Unit("6", "Story", "b", true, CoreNeed.SHARED));
 
         assertThat(Job.of("module", units, times))
                 .extracting(job ->

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.TreeMap;
 
 /** Units of one module that one JVM runs in turn. */
-record Job(String module, List<Unit> units, Lane lane, Cost cost) {
+record Job(String module, List<Unit> units, CoreNeed need, Cost cost) {
     /** The static checks have no units. Their cost is as measured beside the tests. */
-    static final Job LINT = new Job("lint", List.of(), Lane.SPARE, new Cost(400, 500));
+    static final Job LINT = new Job("lint", List.of(), CoreNeed.SPARE, new Cost(400, 500));
 
     /** Longer jobs leave cores idle at the end, and each more costs about 4 s of CPU in loading and compiling. */
     private static final double FULL_S = 60;
@@ -19,7 +19,7 @@ record Job(String module, List<Unit> units, Lane lane, Cost cost) {
     /** Splits long classes, and gathers short ones. */
     static List<Job> of(String module, List<Unit> units, RecordedTimes times) {
         List<Job> jobs = new ArrayList<>();
-        units.stream().collect(groupingBy(Unit::lane)).forEach((lane, alike) -> {
+        units.stream().collect(groupingBy(Unit::need)).forEach((need, alike) -> {
             List<Unit> gathered = new ArrayList<>();
             Cost cost = Cost.NONE;
             for (var row : alike.stream()
@@ -27,20 +27,20 @@ record Job(String module, List<Unit> units, Lane lane, Cost cost) {
                     .entrySet()) {
                 Cost more = times.cost(row.getKey());
                 if (!gathered.isEmpty() && cost.plus(more).wallS() > FULL_S) {
-                    jobs.add(new Job(module, List.copyOf(gathered), lane, cost));
+                    jobs.add(new Job(module, List.copyOf(gathered), need, cost));
                     gathered.clear();
                     cost = Cost.NONE;
                 }
                 gathered.addAll(row.getValue());
                 cost = cost.plus(more);
             }
-            jobs.add(new Job(module, List.copyOf(gathered), lane, cost));
+            jobs.add(new Job(module, List.copyOf(gathered), need, cost));
         });
         return jobs;
     }
 
     int ownCores() {
-        return lane.ownCores();
+        return need.ownCores();
     }
 
     String name() {

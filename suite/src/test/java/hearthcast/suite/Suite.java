@@ -107,7 +107,7 @@ final class Suite {
     }
 
     private boolean isQuick(Unit unit) {
-        return unit.lane().ownCores() == 0 && times.cost(times.row(unit)).cpuS() < QUICK_S;
+        return unit.need().ownCores() == 0 && times.cost(times.row(unit)).cpuS() < QUICK_S;
     }
 
     private List<Result> runAll(List<Job> jobs) throws IOException, InterruptedException, ExecutionException {

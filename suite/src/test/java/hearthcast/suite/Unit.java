@@ -11,7 +11,7 @@ import org.junit.platform.launcher.TestIdentifier;
  *
  * @param isTied whether it must run with the rest of its class, because they are ordered or run at once
  */
-record Unit(String id, String type, String method, boolean isTied, Lane lane) {
+record Unit(String id, String type, String method, boolean isTied, CoreNeed need) {
     /** The busiest of the real-time tests that name no number keeps under two cores busy on average. */
     private static final int REAL_TIME_CORES = 4;
 
@@ -22,29 +22,29 @@ record Unit(String id, String type, String method, boolean isTied, Lane lane) {
         String method = test.getSource().orElse(null) instanceof MethodSource source
                 ? source.getMethodName()
                 : test.getDisplayName();
-        Lane lane = Lane.SHARED;
+        CoreNeed need = CoreNeed.SHARED;
         if (tags.contains("whole-machine")) {
-            lane = Lane.WHOLE_MACHINE;
+            need = CoreNeed.WHOLE_MACHINE;
         } else if (tags.contains("real-time")) {
-            lane = Lane.own(tags.stream()
+            need = CoreNeed.own(tags.stream()
                     .filter(tag -> tag.startsWith(CORES_TAG))
                     .mapToInt(tag -> Integer.parseInt(tag.substring(CORES_TAG.length())))
                     .max()
                     .orElse(REAL_TIME_CORES));
         } else if (tags.contains("virtual-time") || type.getName().startsWith("hearthcast.core.")) {
-            lane = Lane.SPARE;
+            need = CoreNeed.SPARE;
         }
-        return new Unit(test.getUniqueId(), type.getSimpleName(), method, isTied, lane);
+        return new Unit(test.getUniqueId(), type.getSimpleName(), method, isTied, need);
     }
 
     static Unit parse(String line) {
         String[] cells = line.split("\t", -1);
-        Lane lane = new Lane(Integer.parseInt(cells[4]), Boolean.parseBoolean(cells[5]));
-        return new Unit(cells[0], cells[1], cells[2], Boolean.parseBoolean(cells[3]), lane);
+        CoreNeed need = new CoreNeed(Integer.parseInt(cells[4]), Boolean.parseBoolean(cells[5]));
+        return new Unit(cells[0], cells[1], cells[2], Boolean.parseBoolean(cells[3]), need);
     }
 
     String line() {
-        return "%s\t%s\t%s\t%s\t%s\t%s".formatted(id, type, method, isTied, lane.ownCores(), lane.onlyComputes());
+        return "%s\t%s\t%s\t%s\t%s\t%s".formatted(id, type, method, isTied, need.ownCores(), need.onlyComputes());
     }
 
     String name() {
