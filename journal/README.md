@@ -14,8 +14,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A shard's work at a region's size](region-size.md)
 - [What a decision costs](placement-speed.md)
 - [Batches, the collector and the kernel](kernel-path.md)
-- [ISPs: one draw that prefers the asker's own](isps.md)
 - [Five trade-offs, each built both ways](trade-offs.md)
+- [ISPs: one draw that prefers the asker's own](isps.md)
 
 ## Rungs, hedges and shortage
 
@@ -33,12 +33,11 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Caches
 
 - [Shelves: what a box holds](shelves.md)
-- [Small caches: rationing cells](small-caches.md)
-- [Slivers: coded pieces where boxes are few and slow](slivers.md)
-- [Premiere: a throng on a title that no box has](premiere.md)
 - [Filling empty caches](cold-start.md)
 - [Cold copies: getting a run from one box to many](cold-copies.md)
 - [Nonces: a key names bytes only within an edition](nonces.md)
+- [Small caches: rationing cells](small-caches.md)
+- [Slivers: coded pieces where boxes are few and slow](slivers.md)
 
 ## Live crowds
 
@@ -46,8 +45,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The live cascade](live-cascade.md)
 - [Relays: live in stripes, pulled through a tree](relays.md)
 - [Feeds: relays subscribe](feeds.md)
-- [Parts: from origins to viewers](parts.md)
 - [Following a channel: the edge from relays, and deltas](following-a-channel.md)
+- [Premiere: a throng on a title that no box has](premiere.md)
+- [Parts: from origins to viewers](parts.md)
 
 ## Between homes
 
@@ -71,37 +71,36 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A way back to the CDN](fallback.md)
 - [What a home says of a channel that it cannot see](cut-off-homes.md)
 - [Who can reach each port](listeners.md)
-- [What served only homes and servers before 0.6.0](old-homes.md)
 
 ## Publishing
 
 - [Reading sources as CDNs serve them](sources.md)
 - [A source's names are private unless they are declared public](private-sources.md)
-- [Where a publisher cannot tell, it refuses](cannot-tell-in-publishing.md)
-- [The publisher's packages](publisher-packages.md)
 - [Accepting a fetched file by its structure](accepting-by-structure.md)
 - [Five things that a publisher cannot tell](changing-sources.md)
 - [Editions: drafts, old editions and titles in place](editions.md)
 - [Two copies before a title is confirmed](two-copies.md)
 - [One verdict for a ladder, from every segment](one-verdict-for-a-ladder.md)
 - [One author of a live timeline](live-programmes.md)
-- [A live event's past: pages, and two starts](pages.md)
 - [A live playlist's numbers, through a change of edition](live-numbering.md)
 - [A standby for a live channel](standby.md)
 - [One content for each key, through a takeover](takeover.md)
 - [Control counts standbys, so that a publisher knows when to leap](counted-standbys.md)
+- [Where a publisher cannot tell, it refuses](cannot-tell-in-publishing.md)
+- [A live event's past: pages, and two starts](pages.md)
+- [The publisher's packages](publisher-packages.md)
 
 ## Origins and the cap
 
 - [Origins' shares of the cap as leases](leases-on-the-cap.md)
 - [The directory under the cap](directory-under-the-cap.md)
-- [Servers reserve egress before they send](reserving-egress.md)
 - [An origin that is short of CPU](origin-speed.md)
 - [Bytes in flight at an origin](origin-intake.md)
 - [Origins: one upload, and repair from each other](origin-repair.md)
 - [A publisher knows origins by their runs](origin-runs.md)
 - [Three origins keep a channel](keepers.md)
 - [What a live title must hold](inventory.md)
+- [Servers reserve egress before they send](reserving-egress.md)
 
 ## Control and the directory
 
@@ -112,6 +111,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [How boxes hear of a revocation](revocation.md)
 - [Commands that are in force, and a restore that does not go back on them](in-force.md)
 - [What the dashboard can know, and how the demo runs its storms](screens.md)
+- [Restores: every command has a stamp, and one merge takes in any copy](restores.md)
 - [Health is what homes see](what-homes-see.md)
 
 ## The ledger and replication
@@ -121,15 +121,14 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Crediting exactly once with a little state per box](ledger-duplicates.md)
 - [Remembering several starts of a box](several-starts.md)
 - [Keeping a box's recent starts, and a model with restores](recent-starts.md)
-- [Forgetting a start by its age, and clones](start-ages.md)
-- [Two races in Ratis 3.3.0](ratis-races.md)
 - [2.75M receipts a second through snapshots](ledger-throughput.md)
 - [Paying each credit exactly once](payouts.md)
 - [Credit for bytes that never left the house](farming.md)
 - [Rejoining after a lost disk](replica-rejoin.md)
 - [Recovery: no copy is given up for one that has not heard it](recovery.md)
-- [Restores: every command has a stamp, and one merge takes in any copy](restores.md)
 - [Copied data folders](copied-folders.md)
+- [Forgetting a start by its age](start-ages.md)
+- [Two races in Ratis 3.3.0](ratis-races.md)
 
 ## Formats and releases
 
@@ -138,7 +137,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Upgrades to 0.4.0](upgrades.md)
 - [One module to a package, and the old shelves](packages.md)
 - [Switches that are off by default](switches.md)
-- [The work after 0.5.0 that was never released](unreleased-work.md)
+- [The work after 0.5.0: what is back, and what stays in history](unreleased-work.md)
+- [What served only homes and servers before 0.6.0](old-homes.md)
 
 ## Measuring and testing
 
@@ -155,6 +155,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Start-up time, and tests side by side](start-up.md)
 - [Tests that could fail by chance](steady-tests.md)
 - [Planted faults](planted-faults.md)
+- [One queue for all tests](one-queue.md)
 
 ## Records of checks, not designs
 
@@ -172,5 +173,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Sightings that no test shows](sightings.md)
 - [Sightings beside an origin's hung disk (K45, K67, K115)](live-sightings.md)
 - [Where the manual's pages disagreed](pages-that-disagreed.md)
+- [Second reading of 0.7.0: changed tests, and what cannot be fixed](second-reading-0.7.0.md)
 
 [`bugs/`](bugs) has a note for each bug that was fixed, [`leads/`](leads) has suspicions, and [`0.2.0/`](0.2.0) has that release's figures.

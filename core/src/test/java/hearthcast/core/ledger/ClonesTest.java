@@ -86,7 +86,7 @@ class ClonesTest {
         Accounts accounts = new Accounts();
         Set<Lease> paid = new HashSet<>();
         // The clock starts at any step, or never, and then runs a week in 85 of them.
-        int firstTick = random.nextInt(5_000);
+        int firstTick = Math.floorMod(seed, 5_000);
         for (int step = 0; step < 4_000; step++) {
             for (int minute = 0; step >= firstTick && minute < 120; minute++) {
                 accounts.apply(ByteBuffer.wrap(LedgerEntry.ticking(accounts.ticks())));
