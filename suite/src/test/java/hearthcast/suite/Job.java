@@ -10,8 +10,8 @@ import java.util.TreeMap;
 
 /** Units of one module that one JVM runs in turn. */
 record Job(String module, List<Unit> units, CoreNeed need, Cost cost) {
-    /** The static checks have no units. Their cost is as measured beside the tests. */
-    static final Job LINT = new Job("lint", List.of(), CoreNeed.SPARE, new Cost(400, 500));
+    /** The static checks have no units. They take one module after another, so they must start early and not yield. */
+    static final Job LINT = new Job("lint", List.of(), CoreNeed.SHARED, new Cost(600, 600));
 
     /** Longer jobs leave cores idle at the end, and each more costs about 4 s of CPU in loading and compiling. */
     private static final double FULL_S = 60;

@@ -3,6 +3,7 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Floors;
 import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
@@ -51,8 +52,10 @@ class RandomTrialTest {
             @Override
             public OriginCore origin(
                     Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
-                limiter.setCap(limiter.bytesPerS() * 11 / 10, env.nowUs());
-                return super.origin(env, directory, keys, limiter, reservations);
+                long tooMuch = limiter.bytesPerS() * 11 / 10;
+                limiter.setCap(tooMuch, env.nowUs());
+                // The sound reservations would set the limiter right again.
+                return super.origin(env, directory, keys, limiter, new Reservations(env::nowUs, 0, new Reservations.Fixed(tooMuch, Floors.NONE, _ -> {})));
             }
         };
 
