@@ -3,7 +3,7 @@
 **Problem.** The tests took 42 minutes on 32 cores, and kept about three of them busy. Maven ran the modules one after another, each waited for its slowest
 class, and the real-time tests of each module then ran in a round of their own.
 
-**The roofline.** With a JVM for each group of classes, a run takes 13,700 CPU-seconds: 7.1 minutes of 32 cores. Compiling and listing add 55 s.
+**The roofline.** With a JVM for each group of classes and a third of the machine idle, a run took 13,700 CPU-seconds: 7.1 minutes of 32 cores. Compiling and listing add 55 s, and the full-size drill 80 s alone.
 The vCPUs seem to be hyperthreads: the same test costs about half as much again when all are busy.
 
 ## Options
@@ -14,10 +14,16 @@ The vCPUs seem to be hyperthreads: the same test costs about half as much again 
 | A JVM for each class | 385 JVMs. A class that starts Ratis and TLS spends 25 to 30 CPU-seconds on cold code, so short classes are now gathered into jobs of a minute. |
 | Long classes split by hand | Done for control's and the ledger's restores, which were also hard to read. The queue splits the rest by method, from recorded times. |
 | One queue, admitting by recorded load | About 14 minutes. 17 cores were set aside and under half busy, while 70 to 130 threads queued on the other 15. Times recorded under load understate load, so the overload feeds itself. |
-| **Admit by measured idleness, and let tests in virtual time take what is left on any core** | RESULT |
+| **Admit by measured idleness, and let tests in virtual time take what is left on any core** | The tests ended after 13 minutes, with the machine over 90% busy from the first drill on. The static checks took 15 at idle priority, so they no longer yield. |
 
 Tests in virtual time are a third of the CPU, and cannot fail for standing still. They run under `SCHED_IDLE`, which gives way at once. Tests that wait for threads do
 not, since a thread that starves while it holds a lock would time them out.
+
+**The mark of 12 minutes is missed.** With every core busy, the same work takes about 19,000 CPU-seconds, so only less work will gain more. The longest stories are `ReleaseTest` (646 s, with two builds)
+and one method of `SuccessionTest` (559 s); the random trials take an eighth of the CPU. Compiling could also overlap the first drill.
+
+`OriginOverloadTest.aQueueThatTheCapExplains...` failed once on four cores of its own: 2 of its 100 requests were turned away. By reading, they must be out within 0.8 s, of which it pauses for 0.5.
+Its limits are unchanged. It now runs alone, and real-time tests get the JVM's usual optimising.
 
 ## What each smaller change gained alone
 

@@ -21,7 +21,13 @@ class DispatcherTest {
                     .mapToObj(n -> new Job(
                             "module" + n,
                             List.of(),
-                            List.of(CoreNeed.SHARED, CoreNeed.SHARED, CoreNeed.SHARED, CoreNeed.SPARE, CoreNeed.own(4), CoreNeed.WHOLE_MACHINE)
+                            List.of(
+                                            CoreNeed.SHARED,
+                                            CoreNeed.SHARED,
+                                            CoreNeed.SHARED,
+                                            CoreNeed.SPARE,
+                                            CoreNeed.own(4),
+                                            CoreNeed.WHOLE_MACHINE)
                                     .get(random.nextInt(6)),
                             new Cost(random.nextInt(100), random.nextInt(400))))
                     .toList();

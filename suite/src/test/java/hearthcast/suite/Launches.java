@@ -56,7 +56,7 @@ final class Launches {
     List<Unit> list(String module) throws IOException, InterruptedException {
         Path units = LOGS.resolve(module + ".units");
         Path log = LOGS.resolve(module + ".log");
-        List<String> command = java(module, Lister.class, Path.of(module, BUILD, "test-classes"), units);
+        List<String> command = java(module, false, Lister.class, Path.of(module, BUILD, "test-classes"), units);
         if (await(new ProcessBuilder(command), log) != 0) {
             throw new IOException("cannot list the tests of " + module + ":\n" + Files.readString(log));
         }
@@ -82,7 +82,10 @@ final class Launches {
         if (start.yields()) {
             command.addAll(List.of("nice", "-n", "19", "chrt", "--idle", "0"));
         }
-        command.addAll(job.equals(Job.LINT) ? List.of("scripts/lint.sh") : java(job.module(), Worker.class, ids, ends));
+        command.addAll(
+                job.equals(Job.LINT)
+                        ? List.of("scripts/lint.sh")
+                        : java(job.module(), job.ownCores() > 0, Worker.class, ids, ends));
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().put("HEARTHCAST_PORT_SHARE", start.seat() + "/" + Dispatcher.SEATS);
         builder.environment()
@@ -107,7 +110,7 @@ final class Launches {
         return results;
     }
 
-    private List<String> java(String module, Class<?> main, Path from, Path to) throws IOException {
+    private List<String> java(String module, boolean isTimed, Class<?> main, Path from, Path to) throws IOException {
         Path build = Path.of(module, BUILD).toAbsolutePath();
         String classPath = String.join(
                 File.pathSeparator,
@@ -115,8 +118,12 @@ final class Launches {
                 build.resolve("classes").toString(),
                 Files.readString(build.resolve("class-path")),
                 System.getProperty("java.class.path"));
-        return List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        if (!isTimed) {
+            command.add("@suite/untimed.options");
+        }
+        command.addAll(List.of(
                 "@common/src/main/resources/hearthcast/jvm/required.options",
                 "@suite/jvm.options",
                 "-DlocalRepository=" + maven.getProperty("localRepository"),
@@ -124,7 +131,8 @@ final class Launches {
                 classPath,
                 main.getName(),
                 from.toString(),
-                to.toString());
+                to.toString()));
+        return command;
     }
 
     private static int await(ProcessBuilder builder, Path log) throws IOException, InterruptedException {

@@ -55,7 +55,12 @@ class RandomTrialTest {
                 long tooMuch = limiter.bytesPerS() * 11 / 10;
                 limiter.setCap(tooMuch, env.nowUs());
                 // The sound reservations would set the limiter right again.
-                return super.origin(env, directory, keys, limiter, new Reservations(env::nowUs, 0, new Reservations.Fixed(tooMuch, Floors.NONE, _ -> {})));
+                return super.origin(
+                        env,
+                        directory,
+                        keys,
+                        limiter,
+                        new Reservations(env::nowUs, 0, new Reservations.Fixed(tooMuch, Floors.NONE, _ -> {})));
             }
         };
 
