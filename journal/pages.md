@@ -35,6 +35,8 @@ A promised name that the programme has had gets a prefix, or it would lead to th
 An MPD's past is listed only once all is read, since each listing makes a new start. A late start's goes into the period that is running, because ffmpeg plays only one. A leap's gets a period of its own, because a rival may have used the old one's names.
 
 `Mending` covers what the remake had covered by accident: segments that old or empty disks have lost.
+A review found two ways round it, which `LostPastTest` has. An edition whose first index was the end was never mended, so the end now waits for the listing and the mending.
+A standby that kept the edition did not finish the job, so it now takes stock whenever earlier editions are listed. It sends to the asset track, since its predecessor may have used or trimmed the old places.
 
 ## What stays of `Remake`
 
@@ -73,3 +75,4 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
 - If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.
 - What an encoder no longer lists, and only lost disks had, stays lost.
+- A lost page is not sent again in its edition. An ended or abandoned channel that lacks one gives way to a running encoder, but not to a finished one, since the page may only be out of reach.

@@ -1,6 +1,7 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
+import hearthcast.client.index.Pages;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.live.Adoption;
@@ -41,6 +42,9 @@ final class LiveStart {
     private boolean leaps;
     private boolean hasSoughtRecording;
     private @Nullable Recording recording;
+    /** Why nothing is known of what the recording has. */
+    private Pager.@Nullable Missing missingPage;
+
     private boolean isLacking;
     /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
     private boolean finishesEvent;
@@ -79,6 +83,9 @@ final class LiveStart {
         Recording last = recording;
         if (last == null) {
             return false;
+        }
+        if (missingPage != null && stream.source().hasEnded()) {
+            throw missingPage; // It may only be out of reach, and the encoder may list less than the recording has.
         }
         boolean repeats = !isEncoderRunning();
         last.meet(stream.dropTaken());
@@ -119,15 +126,21 @@ final class LiveStart {
         if (title == null || !title.live()) {
             return null;
         }
-        TitleIndex index = LiveStream.readIndex(destination, destination.store().newest(title.id()));
+        TitleIndex head = LiveStream.readHead(destination, destination.store().newest(title.id()));
         isEndHidden = stream.source().hasEnded()
-                && (index == null || !index.hasEnded())
+                && (head == null || !head.hasEnded())
                 && !destination.fence().isCurrentAtAllKeepers(title.id());
-        return index != null
-                        && (index.hasEnded() || isAbandoned(index))
-                        && index.playlists().keySet().containsAll(stream.entries())
-                ? new Recording(title.id(), index)
-                : null;
+        if (head == null
+                || !(head.hasEnded() || isAbandoned(head))
+                || !head.playlists().keySet().containsAll(stream.entries())) {
+            return null;
+        }
+        try {
+            return new Recording(title.id(), Pager.whole(head, title.id(), destination.store()::read));
+        } catch (Pager.Missing e) {
+            missingPage = e;
+            return new Recording(title.id(), head.with(Map.of(), Map.of(), Map.of(), Pages.NONE));
+        }
     }
 
     /** Call before anything that drops the channel's past. Nobody is waiting for an encoder that has finished. */
@@ -205,13 +218,12 @@ final class LiveStart {
     }
 
     private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
-        TitleIndex index = LiveStream.readIndex(destination, newest);
-        return index == null
-                        || index.hasEnded()
-                        || (isAbandoned(index) && !finishesEvent)
-                        || !stream.source().canFollow(index)
-                ? null
-                : new Running(title, index, newest, isClaimed);
+        TitleIndex head = LiveStream.readHead(destination, newest);
+        if (head == null || head.hasEnded() || (isAbandoned(head) && !finishesEvent)) {
+            return null;
+        }
+        TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
+        return stream.source().canFollow(index) ? new Running(title, index, newest, isClaimed) : null;
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {

@@ -290,6 +290,12 @@ public final class LiveStream {
     void writeInTerm(int claimed) {
         term = claimed;
         isListed = true;
+        int id = listing().title().id();
+        if (claimed > 0 && live.files.earlierEditions().stream().anyMatch(edition -> edition != id)) {
+            mending.onTakeover();
+        }
+        // Until now nothing could be mended.
+        stuckMs = mending.isBusy() ? 0 : stuckMs;
     }
 
     /** Goes on with the same programme in an edition that has yet to be listed, and returns that. */
@@ -373,7 +379,7 @@ public final class LiveStream {
         }
         dirty |= isListed && mending.poll(destination.store(), nowMs);
         refresh(nowMs);
-        ended = isEnding(nowMs) && mayEnd.getAsBoolean();
+        ended = (isListed || !mending.isBusy()) && isEnding(nowMs) && mayEnd.getAsBoolean();
         if (ended && source.hasUntaken()) {
             untold.add("The stream ends without its last segments, which could not be read");
         }
@@ -434,10 +440,15 @@ public final class LiveStream {
     /** The last of these indexes with all its pages, unless the origins have lost it. */
     static @Nullable TitleIndex readIndex(Destination destination, Map<Integer, Long> newest) throws IOException {
         Long key = newest.get(TrackLayout.INDEX_TRACK);
+        TitleIndex head = readHead(destination, newest);
+        return key == null || head == null ? null : Pager.whole(head, SegmentKey.title(key), destination.store()::read);
+    }
+
+    /** The same without its pages. */
+    static @Nullable TitleIndex readHead(Destination destination, Map<Integer, Long> newest) throws IOException {
+        Long key = newest.get(TrackLayout.INDEX_TRACK);
         byte[] bytes = key == null ? null : destination.store().read(key);
-        return key == null || bytes == null
-                ? null
-                : Pager.whole(TitleIndex.fromBytes(bytes), SegmentKey.title(key), destination.store()::read);
+        return bytes == null ? null : TitleIndex.fromBytes(bytes);
     }
 
     private static long longestPlaylistMs(TitleIndex index) {

@@ -34,6 +34,7 @@ final class Mending {
     private final Deque<Reference> lost = new ArrayDeque<>();
     private @Nullable FutureTask<Set<Long>> stocktaking;
     private boolean isDue;
+    private volatile boolean ownsEdition;
     private long retryMs = Long.MIN_VALUE;
     private int failures;
 
@@ -44,6 +45,16 @@ final class Mending {
     }
 
     void onNewEdition() {
+        begin(true);
+    }
+
+    /** The edition's last publisher may have died while it mended. */
+    void onTakeover() {
+        begin(false);
+    }
+
+    private void begin(boolean isEditionNew) {
+        ownsEdition = isEditionNew;
         isDue = true;
         stocktaking = null;
         failures = 0;
@@ -105,7 +116,7 @@ final class Mending {
             try {
                 byte[] content =
                         title.source.read(file, PackageFiles.MAX_FILE_BYTES).bytes();
-                title.files.mend(file, content);
+                title.files.mend(file, content, ownsEdition);
                 bytes += content.length;
             } catch (BadInput | UncheckedIOException e) {
                 if (!PackageFiles.isMissing(e) && ++failures < LiveBacklog.TRIES) {

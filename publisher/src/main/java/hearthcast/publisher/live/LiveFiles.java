@@ -269,8 +269,12 @@ public final class LiveFiles {
         return versionsOf(file).anyMatch(placed -> placed.expiresMs == LISTED && isLost(placed));
     }
 
-    /** Sends again whichever lost pieces of that name have these bytes. */
-    public synchronized void mend(Reference file, byte[] content) {
+    /**
+     * Sends again whichever lost pieces of that name have these bytes.
+     *
+     * @param ownsEdition false if another publisher may have used or trimmed their places on their tracks
+     */
+    public synchronized void mend(Reference file, byte[] content, boolean ownsEdition) {
         versionsOf(file)
                 .forEach(placed -> placed.pieces.replaceAll(piece -> {
                     if (!isLost(piece) || piece.offset() < 0 || piece.end() > content.length) {
@@ -280,7 +284,8 @@ public final class LiveFiles {
                     if (piece.checksum() == Piece.UNCHECKED || !piece.matches(bytes)) {
                         return piece;
                     }
-                    return piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
+                    return ownsEdition
+                                    && piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
                                     && piece.track() != TrackLayout.KEY_TRACK
                                     && useEarlier(piece.track(), piece.sequence())
                             ? send(piece.track(), piece.sequence(), piece.offset(), bytes)
