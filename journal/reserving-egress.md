@@ -65,6 +65,9 @@ A storm's first asks come before its load on the origin, so a floor that is stil
 
 A cut-off shard first shed only asks. Its welcomes then took all the room, so it sheds greetings too.
 
+One home that sent 4,000 beats, joins, greetings or asks a second kept the queue full, so nobody else was answered, and boxes did not all rejoin a restarted shard (`PlacementUnderCapTest`).
+Holding back `UNKNOWN` would mend only beats, and slow honest boxes. So `FloodGate` reads 32 datagrams a second from each home, for 2 s after a backup and 60 s after a flood. It was run only in virtual time.
+
 ## Checks
 
 The simulator now records shards' and the ledger's datagrams as egress. Refused / downgraded per 100,000, for one seed, or the mean of several. The largest scenarios were not run.
@@ -94,6 +97,8 @@ On real processes, one run each, on a machine with ten times as many busy thread
 
 ## Left
 
+- A flood's onset still sheds asks for about 1.3 s. One that fits the quota takes its bytes from content, and 32 answers a second can fill a small floor.
+- Under a cap of 0, a replica that loses control falls to the least floor. Keeping no limit would pass a cap that was raised meanwhile.
 - A sender earns for only 0.2 s after each of its ticks, so one whose timers are a second late sends much less than it has reserved.
 - A scheduler that is cut off from every server keeps the floor of the cap that it knows. `set` fails for it, unless it is given `--allow-silent`.
 - Under about 0.3 Mbps a scheduler, a floor also depends on how many schedulers there are, and one that has not heard of a new one may take a little more than origins leave.

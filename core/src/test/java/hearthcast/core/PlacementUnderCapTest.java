@@ -7,6 +7,7 @@ import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.Reservations;
 import hearthcast.core.cap.Reserver;
 import hearthcast.core.catalog.Topology;
+import hearthcast.core.link.HomeLink;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
@@ -14,9 +15,14 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Node;
 import hearthcast.protocol.Tuning;
+import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.CapacityEncoder;
+import hearthcast.protocol.message.HelloEncoder;
+import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.PollDecoder;
+import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.ServerLink;
+import hearthcast.protocol.wire.Sizes;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -154,6 +160,72 @@ class PlacementUnderCapTest {
         assertThat(told[0]).isGreaterThan(sent);
         assertThat(shard.counters().get(ShardCounter.ASKS_SHED)).isZero();
         assertThat(shard.counters().get(ShardCounter.NOW_CENTRAL_BYTES_PER_S)).isEqualTo(SHARE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stranger's beat", "member's beat", "join", "hello", "old ask", "new ask"})
+    void oneHomeThatRepeatsItselfCostsOthersNoAnswers(String kind) {
+        Shard shard = startShard();
+        startOrigin();
+        stage.lend(1, 2);
+        flood(kind);
+        stage.runMs(3_000);
+        long shed = shard.counters().get(ShardCounter.ASKS_SHED);
+
+        for (int serial = 100; serial < 110; serial++) {
+            Puppet viewer = new Puppet(stage, serial);
+            viewer.ask(Stage.SEGMENT, _ -> {});
+            stage.runMs(300);
+            assertThat(viewer.pass).isNotNull();
+        }
+        assertThat(shard.counters().get(ShardCounter.ASKS_SHED)).isEqualTo(shed);
+        assertThat(shard.counters().get(ShardCounter.DATAGRAMS_MALFORMED)).isZero();
+    }
+
+    @Test
+    void norKeepsBoxesFromAShardThatHasRestarted() {
+        startShard();
+        startOrigin();
+        stage.lend(5, 2);
+        Shard restarted = startShard();
+        flood("stranger's beat");
+
+        stage.runUntil(() -> restarted.counters().get(ShardCounter.TERMS) == 5, 10_000);
+    }
+
+    /** From now on, 4,000 times a second. */
+    private void flood(String kind) {
+        Puppet stranger = new Puppet(stage, 40);
+        HomeLink link = kind.startsWith("member") ? stage.link(1) : stranger.link;
+        long term = stage.term(1);
+        repeat(
+                switch (kind) {
+                    case "stranger's beat", "member's beat" ->
+                        () -> {
+                            BeatEncoder beat = link.begin(new BeatEncoder()).term(term);
+                            beat.clockUs(link.nowUs()).wantsAck((short) 1).leaving((short) 0);
+                            beat.copiesCount(0);
+                            link.send(Stage.SHARD_A, beat);
+                        };
+                    case "join" ->
+                        () -> {
+                            JoinEncoder join = link.begin(new JoinEncoder()).term(term);
+                            join.candidates().router(Router.OPEN);
+                            link.send(Stage.SHARD_A, join);
+                        };
+                    case "hello" ->
+                        () -> link.sendPadded(Stage.SHARD_A, link.begin(new HelloEncoder()), Sizes.HELLO_BYTES);
+                    case "old ask" -> {
+                        stranger.ask(Stage.SEGMENT, ask -> ask.number(1_000));
+                        yield () -> stranger.ask(Stage.SEGMENT, ask -> ask.number(1));
+                    }
+                    default -> () -> stranger.ask(Stage.SEGMENT, _ -> {});
+                });
+    }
+
+    private void repeat(Runnable send) {
+        send.run();
+        stage.after(250, () -> repeat(send));
     }
 
     /** The message as a release without its last fields sends it. */

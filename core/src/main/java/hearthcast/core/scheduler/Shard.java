@@ -87,6 +87,7 @@ public final class Shard implements Node {
     private final ReplayGuard guard;
     private final LookAhead lookAhead;
     private final StandingQueue backlog = new StandingQueue();
+    private final FloodGate floods = new FloodGate();
 
     private final DrainedShards drained = new DrainedShards();
     private final Viewership audience = new Viewership();
@@ -226,7 +227,11 @@ public final class Shard implements Node {
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (backlog.sheds(datagram, length, env.isBackedUp())) {
+        boolean isBackedUp = env.isBackedUp();
+        if (isBackedUp) {
+            floods.onBackedUp(env.nowUs());
+        }
+        if (backlog.sheds(datagram, length, isBackedUp)) {
             counters.increment(ShardCounter.ASKS_SHED);
             return;
         }
@@ -332,6 +337,12 @@ public final class Shard implements Node {
             if (otherVersions.size() < MOST_STRANGERS) {
                 otherVersions.add(inbound.home());
             }
+            return true;
+        } else if (floods.drops(inbound.home(), inbound.type(), nowUs)) {
+            counters.increment(
+                    inbound.type() == AskDecoder.TEMPLATE_ID
+                            ? ShardCounter.ASKS_OVER_LIMIT
+                            : ShardCounter.DATAGRAMS_REPLAYED);
             return true;
         }
         switch (inbound.type()) {
