@@ -1,6 +1,7 @@
 # Leads: reserved egress, homes' reports, stamps and the ISPs' table
 
 From reading bc64665e. Nothing was run, so "sure" means traced through the code, and figures are arithmetic. Worst first.
+1 and 2 have since been confirmed and fixed, and 3 narrowed, in tests only. The changelog has the sentence of 4. The rest are open.
 
 1. **Idle boxes keep their network's viewers from being heard.** Sure.
    - *Steps.* A scheduler has 16 lending boxes in one /24. Viewers there start later, and are refused or cannot reach an origin.

@@ -1,6 +1,6 @@
 # Open in the designs of 0.7.0
 
-What their authors knew to be left, and what other readers found. All were models. None of these has a test yet, and no independent tester has tried the designs on real processes.
+What their authors knew to be left, and what other readers found. All were models. None of those below has a test yet, and no independent tester has tried the designs on real processes.
 Readers found more in [pages](pages-in-0.7.0.md), in [reserved egress and homes' reports](egress-and-reports-in-0.7.0.md), and in [the changed tests](../second-reading-0.7.0.md).
 
 ## Seen

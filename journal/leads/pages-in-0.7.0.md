@@ -1,6 +1,7 @@
 # Leads: an event's pages and leaps, and the ledger's ageing
 
-From reading `696d9992`. Nothing was run. Worst first.
+From reading `696d9992`. Worst first. 1, 2 and the next event of 3 have since been confirmed and fixed (`LostPastTest`), and the changelog has the sentence of 8. The rest have not been tried.
+Those fixes may widen 6, and may let two publishers keep taking over from each other at an end while the source refuses lost segments.
 
 1. **A new edition that begins with the end is never mended.** Sure.
    - Steps: the encoder ends. While the end is held back (14 s for 2 s segments), the origins crash, and return with old or empty disks. With `--end-after-s 0`, an outage across the end will do.
