@@ -46,7 +46,22 @@ The first four ran side by side on a busy machine, once each; the last pair at d
 | 9 | 93,861 | |
 | 16 | 94,528 | |
 | 16, with 0.6.0 | 93,931 | So the new delivery core is not the cause |
-| All 32 | | Passed |
+| All 32 | | Passed twice |
+| All 32, alone | 95,361 | The third run |
 
 All five promises held each time. So it keeps the whole machine, and runs first. Only its first 80 s are held to time, and the others start while its receipts drain.
 Saturated, a request cost 61 ms of CPU and 80% of the bytes were wasted: homes that are short of CPU do more work for less, which is a lead for the large drills.
+
+## The drill's cold start
+
+The failure on an idle machine showed that cores were not the whole cause. A drill that passes saturates all 32 for its first 3 to 6 s, and then needs a third of them. One that does not catch up in those seconds
+never does. A packet cost 60, 92 and 116 µs on 9, 16 and 32 cores, which suggests contention: until it is optimised, Java code counts its branches and calls in memory that all lanes share.
+
+| The fleet's JVM | Machine busy in the first seconds, % | Later |
+|---|---|---|
+| As it was, two runs | 92, 87, 63 (2 s each); 66, 87, 69, 45 | 33 to 42 |
+| Optimising sooner | 53, 97, 97, 93, 77 | 31 to 41 |
+| **Without those counts, as a real box runs** | 25, 53, 59, 58, 54 | 43 to 49 |
+
+Each change ran once. It costs about a third more CPU once warm, since the optimiser knows less, and `Sizing`'s costs have not been measured again. Rehearsing whole requests before the start might give both.
+The test's limits, workload and seed are unchanged.
