@@ -65,3 +65,7 @@ never does. A packet cost 60, 92 and 116 µs on 9, 16 and 32 cores, which sugges
 
 Each change ran once. It costs about a third more CPU once warm, since the optimiser knows less, and `Sizing`'s costs have not been measured again. Rehearsing whole requests before the start might give both.
 The test's limits, workload and seed are unchanged.
+
+**That is not shown to help.** The next full run failed the drill again, with 21,125 refused and 52,250 downgraded, and all promises kept. The hypervisor took 16 to 37% of the CPU while its viewers watched (`vmstat`'s steal), and 43 to 61% soon after,
+against 0 to 6% in the trials above. The failure before it may have had the same cause: the machine was 88% busy, and the drill accounts for 72%. `LoadMeter` does not report steal, and should.
+The deeper fault is that homes short of CPU do more work, so that a few bad seconds last for the whole drill. 0.6.0 does the same.
