@@ -58,8 +58,7 @@ final class GivenIds {
                 listed.popularity(),
                 listed.announcedViewers(),
                 listed.nonce(),
-                listed.programme(),
-                listed.parity());
+                listed.programme());
     }
 
     /** The same object until the catalogue changes, which is how applications notice that. */

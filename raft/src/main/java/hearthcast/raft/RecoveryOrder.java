@@ -52,9 +52,8 @@ final class RecoveryOrder {
         while (Files.exists(given)) {
             if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
                 Files.move(given, dir.resolve(OFFERED), ATOMIC_MOVE);
-                throw new BadInput(
-                        "the replica in " + dir
-                                + " must be running and reach one other replica, and one of the two must have data, which a folder as `init` made it has not");
+                throw new BadInput("the replica in " + dir
+                        + " must be running and reach one other replica, and one of the two must have data");
             }
             Thread.sleep(50);
         }

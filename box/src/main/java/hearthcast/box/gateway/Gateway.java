@@ -3,7 +3,6 @@ package hearthcast.box.gateway;
 import hearthcast.BadInput;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.cluster.Hosts;
-import hearthcast.common.io.Listening;
 import hearthcast.protocol.Counters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -68,7 +67,7 @@ public final class Gateway implements AutoCloseable {
                         accept(channel);
                     }
                 })
-                .bind(Listening.only(listen))
+                .bind(listen)
                 .awaitUninterruptibly();
         listener = bound.channel();
         if (!bound.isSuccess()) {

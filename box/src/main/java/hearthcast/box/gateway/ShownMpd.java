@@ -1,7 +1,6 @@
 package hearthcast.box.gateway;
 
 import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +55,8 @@ final class ShownMpd {
     /** For those who tune in after the end. */
     synchronized Document recording(Document published) {
         if (recording == null) {
-            recording = Objects.requireNonNullElse(
-                    new LiveMpd(published.text()).fromFirstSegment(LONGEST_LEAD.toMillis()), published);
+            String text = new LiveMpd(published.text()).fromFirstSegment(LONGEST_LEAD.toMillis());
+            recording = text == null ? published : Document.of(text);
         }
         return recording;
     }

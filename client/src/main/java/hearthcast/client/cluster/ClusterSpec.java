@@ -75,7 +75,7 @@ public record ClusterSpec(
     }
 
     /** How many ports it takes from {@link Server#port} on. */
-    public int shards(Server server) {
+    int shards(Server server) {
         return server.role() == Role.SCHEDULER
                 ? regions.get(regionIndex(server.region())).shardsPerScheduler()
                 : 1;

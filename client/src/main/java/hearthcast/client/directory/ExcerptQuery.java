@@ -78,7 +78,7 @@ public record ExcerptQuery(
         return wanted.size() + stale.size() >= MOST_PLACES;
     }
 
-    public String inQuery() {
+    String inQuery() {
         if (equals(NOTHING)) {
             return "";
         }

@@ -15,7 +15,7 @@ public enum Urgency {
 
     public static final String PARAMETER = "urgency";
 
-    /** A routine request says nothing. */
+    /** Homes of earlier releases say nothing. */
     public static Urgency of(@Nullable String said) {
         return Stream.of(values())
                 .filter(urgency -> urgency.name().equals(said))

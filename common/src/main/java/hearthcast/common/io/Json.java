@@ -27,9 +27,6 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean lowerUnproven();
-
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        int partMs();
     }
 
     /** Likewise. */
@@ -39,9 +36,6 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         long programme();
-
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean parity();
     }
 
     private Json() {}

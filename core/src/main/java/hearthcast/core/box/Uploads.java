@@ -10,8 +10,8 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Honoured;
-import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +29,11 @@ final class Uploads implements Source {
     interface Host {
         boolean isLending();
 
-        /** Those of this segment that the box can send. */
-        long pieces(Reel reel, long segment);
+        /** The chunks of this segment that the box can send. */
+        int chunks(Reel reel, long segment);
 
         void onUsed(Guest guest, int rung);
     }
-
-    final SentByIsp sent = new SentByIsp();
 
     private final HomeLink link;
     private final Host host;
@@ -81,7 +79,7 @@ final class Uploads implements Source {
         }
         if (index < guest.leases
                 || !guest.mayTake(ticket.segment())
-                || (Pieces.mask(first, end) & ~host.pieces(guest.reel, ticket.segment())) != 0) {
+                || (Chunks.mask(first, end) & ~host.chunks(guest.reel, ticket.segment())) != 0) {
             // The holder is out of date.
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
@@ -95,7 +93,7 @@ final class Uploads implements Source {
         leases.add(lease);
         guest.leases = index + 1;
         guest.isServed = true;
-        subscribers.onLeased(guest, ticket.segment(), (int) Pieces.mask(first, end));
+        subscribers.onLeased(guest, ticket.segment(), Chunks.mask(first, end));
         link.counters().increment(HomeCounter.UPLOADS);
         link.env().wakeUrgentlyAt(lease.expiresUs);
         return lease;
@@ -225,7 +223,6 @@ final class Uploads implements Source {
 
         @Override
         protected void onProof(Proof proof) {
-            sent.add(guest.grant, Math.min(proof.bytes(), Run.leaseBytes(ticket.mint())));
             if (!Run.isPaid(ticket.mint())) {
                 return;
             } else if (proof.bytes() > Run.leaseBytes(ticket.mint())
@@ -243,7 +240,6 @@ final class Uploads implements Source {
                     ticket.mint(),
                     proof.proof(),
                     Receipt.OF_RUN);
-
             outbox.add(alone, alone.asTotal(proof.totalBytes(), proof.totalProof()));
         }
     }

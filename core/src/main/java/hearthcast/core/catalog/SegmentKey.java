@@ -50,7 +50,6 @@ public final class SegmentKey {
     }
 
     public static String format(long key) {
-        String segment = title(key) + "/" + track(key) + "/" + sequence(Sliver.segment(key));
-        return Sliver.isKey(key) ? segment + "-" + Sliver.number(key) : segment;
+        return title(key) + "/" + track(key) + "/" + sequence(key);
     }
 }

@@ -29,17 +29,14 @@ public final class Account {
         FRESH,
         REPEAT,
         TOO_OLD,
-        /** See {@link UnreconciledRestore.Limit#WAIT}. */
+        /** See {@link Doubt.Limit#WAIT}. */
         NOT_NOW,
 
         /** Fresh, though a later start of the box has been credited. */
         OVERTAKEN,
 
         /** A total of which some leases have been credited, and some have not. */
-        PARTLY_CREDITED,
-
-        /** It has to wait, since its box has too many recent starts; see {@link Retention.ByAge}. */
-        NO_ROOM;
+        PARTLY_CREDITED;
 
         boolean isFresh() {
             return this == FRESH || this == OVERTAKEN;

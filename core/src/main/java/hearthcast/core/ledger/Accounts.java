@@ -19,10 +19,9 @@ public sealed class Accounts permits OldAccounts {
 
     // The reconcilers change these two.
     Periods periods;
-    UnreconciledRestore doubt;
+    Doubt doubt;
 
     private List<Ancestry.Fork> forks;
-    private int ticks;
     private long receipts;
     private long bytes;
 
@@ -35,7 +34,6 @@ public sealed class Accounts permits OldAccounts {
         this.periods = preamble.periods();
         this.doubt = preamble.doubt();
         this.forks = preamble.forks();
-        this.ticks = preamble.ticks();
     }
 
     public void restore(Records chunk) {
@@ -53,7 +51,7 @@ public sealed class Accounts permits OldAccounts {
      * For accounts from a backup. No period closes until a {@link Settlement} says what was paid since.
      *
      * @param hasLatestClose whether the restore saw the latest close, and these accounts are no older
-     * @param isCaughtUp see {@link UnreconciledRestore.Basis}
+     * @param isCaughtUp see {@link Doubt.Basis}
      */
     public Accounts doubted(boolean hasLatestClose, boolean isCaughtUp) {
         reconciler.doubt(hasLatestClose, isCaughtUp);
@@ -84,7 +82,7 @@ public sealed class Accounts permits OldAccounts {
         }
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
-        byte[] result = new byte[entry.claims + 2 * entry.recalls * Long.BYTES];
+        byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
         // Apart from crediting, so that the copies' cache misses overlap.
         for (int run = 0; run < entry.runs; run++) {
             beforeChange(slots[run]);
@@ -97,15 +95,12 @@ public sealed class Accounts permits OldAccounts {
                 }
             }
         }
-        ByteBuffer answers = ByteBuffer.wrap(result).position(entry.claims);
+        ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
         for (int recall = 0; recall < entry.recalls; recall++) {
-            answers.putLong(termToOutrank(entry.recalled[recall]));
-        }
-        for (int recall = 0; recall < entry.recalls; recall++) {
-            answers.putLong(balance(entry.recalled[recall]).receipts());
+            highestTerms.putLong(termToOutrank(entry.recalled[recall]));
         }
         if (!reconciler.recallsRestore()) {
-            doubt = UnreconciledRestore.none();
+            doubt = Doubt.none();
         }
         return result;
     }
@@ -123,18 +118,13 @@ public sealed class Accounts permits OldAccounts {
     }
 
     public Scan scan() {
-        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks, ticks));
+        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks));
         scans.add(scan);
         return scan;
     }
 
     public Periods periods() {
         return periods;
-    }
-
-    /** See {@link Pendulum}. */
-    public int ticks() {
-        return ticks;
     }
 
     public int boxes() {
@@ -173,11 +163,11 @@ public sealed class Accounts permits OldAccounts {
     }
 
     Account.Outcome remember(int slot, long term, int depth, int number, int form) {
-        return table.remember(slot, term, depth, number, form, entry.version, Retention.of(ticks, receipts));
+        return table.remember(slot, term, depth, number, form, entry.version, receipts);
     }
 
     /** Has a record remember a note's lease. False if it did already. */
-    boolean remembersAnew(UnreconciledRestore.Note note) {
+    boolean remembersAnew(Doubt.Note note) {
         return remember(toChange(note.key()), note.term(), note.depth(), note.number(), note.form())
                 .isFresh();
     }
@@ -229,7 +219,6 @@ public sealed class Accounts permits OldAccounts {
             }
             case Order.Adopt(Records closed, int openPeriod, int known) -> reconciler.adopt(closed, openPeriod, known);
             case Order.Settle(Settlement told) -> reconciler.settle(told);
-            case Order.Tick(int after) -> ticks += after == ticks ? 1 : 0;
             case Order.RollBack(int after) -> {
                 if (after == periods.open() && !reconciler.recallsRestore()) {
                     reconciler.doubt(false, false);
@@ -241,7 +230,7 @@ public sealed class Accounts permits OldAccounts {
     void close(Periods.Closed period, long operatorMs) {
         int open = periods.open();
         periods = periods.close(period, operatorMs);
-        doubt = periods.open() == open ? doubt : UnreconciledRestore.none();
+        doubt = periods.open() == open ? doubt : Doubt.none();
     }
 
     private Account.Outcome credit(int run, int claim) {
@@ -263,7 +252,7 @@ public sealed class Accounts permits OldAccounts {
         boolean isSpare = outcome == Account.Outcome.REPEAT && form == Receipt.OF_RUN && takesSpares();
         if (isSpare || (outcome.isFresh() && doubt.takesNotes())) {
             Earned credit = new Earned(entry.boxes[run], isSpare ? 0 : 1, earned, entry.isCopy(claim) ? earned : 0);
-            doubt.add(new UnreconciledRestore.Note(credit, term, entry.depths[run], number, form, false));
+            doubt.add(new Doubt.Note(credit, term, entry.depths[run], number, form, false));
         }
         return outcome;
     }

@@ -9,6 +9,4 @@ sealed interface Order {
     record Settle(Settlement told) implements Order {}
 
     record RollBack(int after) implements Order {}
-
-    record Tick(int after) implements Order {}
 }

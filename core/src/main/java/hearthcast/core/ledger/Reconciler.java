@@ -29,13 +29,13 @@ final class Reconciler {
     }
 
     GroupStanding standing() {
-        UnreconciledRestore doubt = accounts.doubt;
+        Doubt doubt = accounts.doubt;
         return new GroupStanding(accounts.periods, basis(), recallsRestore(), doubt.takesNotes(), doubt.carry());
     }
 
     /** Whether credit given since a restore may have been paid already. */
     boolean isUnsure() {
-        UnreconciledRestore.Basis basis = accounts.doubt.basis();
+        Doubt.Basis basis = accounts.doubt.basis();
         return accounts.periods.inDoubt() || (basis != null && basis.awaitsLeases());
     }
 
@@ -44,18 +44,17 @@ final class Reconciler {
     }
 
     void doubt(boolean hasLatestClose, boolean isCaughtUp) {
-        UnreconciledRestore doubt;
-        UnreconciledRestore.Basis basis;
+        Doubt doubt;
+        Doubt.Basis basis;
         if (isUnsure()) {
-            doubt = accounts.doubt.carriedOver(accounts.open(), UnreconciledRestore.Limit.WAIT);
+            doubt = accounts.doubt.carriedOver(accounts.open(), Doubt.Limit.WAIT);
             basis = basis().with(isCaughtUp, basis().adopted());
         } else {
-            doubt = new UnreconciledRestore(accounts.open(), UnreconciledRestore.Limit.WAIT, List.of());
-            basis = new UnreconciledRestore.Basis(accounts.history(), List.of(), isCaughtUp);
+            doubt = new Doubt(accounts.open(), Doubt.Limit.WAIT, List.of());
+            basis = new Doubt.Basis(accounts.history(), List.of(), isCaughtUp);
         }
         boolean mayForget = hasLatestClose && doubt.carry() == GroupStanding.Carry.NONE && !basis.awaitsLeases();
-        accounts.doubt =
-                doubt.with(basis, mayForget ? UnreconciledRestore.Limit.FORGET : UnreconciledRestore.Limit.WAIT);
+        accounts.doubt = doubt.with(basis, mayForget ? Doubt.Limit.FORGET : Doubt.Limit.WAIT);
         accounts.periods = accounts.periods.doubted();
         accounts.fork(accounts.history(), Ancestry.Fork.UNNAMED);
     }
@@ -65,12 +64,11 @@ final class Reconciler {
      * reopen what a later one paid, and is ignored: two cluster folders may be sending theirs at once.
      */
     void adopt(Records closed, int theirOpenPeriod, int theirPeriods) {
-        UnreconciledRestore.Basis basis = basis();
+        Doubt.Basis basis = basis();
         if (!accounts.doubt.takesNotes() || theirPeriods < basis.adopted()) {
             return;
         }
-        UnreconciledRestore doubt =
-                accounts.doubt.with(basis.with(basis.isCaughtUp(), theirPeriods), UnreconciledRestore.Limit.WAIT);
+        Doubt doubt = accounts.doubt.with(basis.with(basis.isCaughtUp(), theirPeriods), Doubt.Limit.WAIT);
         accounts.periods = accounts.periods.doubted();
         for (int record = 0; record < closed.size(); record++) {
             Account theirs = new Account(closed, record);
@@ -84,14 +82,14 @@ final class Reconciler {
     }
 
     /** Holds one record's notes against the memory that it has just adopted, and returns those that still count. */
-    private List<UnreconciledRestore.Note> creditAgain(List<UnreconciledRestore.Note> notes) {
-        List<UnreconciledRestore.Note> kept = new ArrayList<>();
+    private List<Doubt.Note> creditAgain(List<Doubt.Note> notes) {
+        List<Doubt.Note> kept = new ArrayList<>();
         Set<GrantId> wholeTotals = new HashSet<>();
-        Map<GrantId, UnreconciledRestore.Note> takenTotals = new HashMap<>();
-        for (UnreconciledRestore.Note note : notes) {
+        Map<GrantId, Doubt.Note> takenTotals = new HashMap<>();
+        for (Doubt.Note note : notes) {
             GrantId grant = new GrantId(note.term(), Run.grant(note.number()));
             if (note.isSpare()) {
-                UnreconciledRestore.Note total = takenTotals.get(grant);
+                Doubt.Note total = takenTotals.get(grant);
                 if (wholeTotals.contains(grant)) {
                     kept.add(note);
                 } else if (total != null && accounts.remembersAnew(note)) {
@@ -114,7 +112,7 @@ final class Reconciler {
     }
 
     void settle(Settlement told) {
-        UnreconciledRestore doubt = accounts.doubt;
+        Doubt doubt = accounts.doubt;
         Periods before = accounts.periods;
         boolean hasAdopted = !told.shown().isEmpty();
         if (hasAdopted && (!doubt.takesNotes() || told.shown().size() < basis().adopted())) {
@@ -126,7 +124,7 @@ final class Reconciler {
             accounts.periods = before.reconciled(all);
             return;
         }
-        UnreconciledRestore.Basis basis = basis();
+        Doubt.Basis basis = basis();
         List<String> missed = Stream.concat(
                         basis.unchecked().stream(), all.stream().filter(name -> !before.knows(name)))
                 .distinct()
@@ -140,14 +138,14 @@ final class Reconciler {
             open.forEach(accounts::markPaid);
             open = List.of();
         }
-        if (told.carried() == UnreconciledRestore.Carried.PAID && (hasNews || hasAdopted)) {
+        if (told.carried() == Doubt.Carried.PAID && (hasNews || hasAdopted)) {
             doubt.takeCarried(note -> hasNews || !note.hasLease())
                     .forEach(hasAdopted ? accounts::takeBack : accounts::markPaid);
         }
         if (hasAdopted) {
             accounts.fork(told.adopted(), doubt.isEmpty() ? Ancestry.Fork.UNNAMED : accounts.forkName());
         }
-        UnreconciledRestore.Basis next = new UnreconciledRestore.Basis(
+        Doubt.Basis next = new Doubt.Basis(
                 hasAdopted ? told.adopted() : basis.history(),
                 doubt.carry() == GroupStanding.Carry.UNNOTED ? missed : unseen,
                 told.acceptsReplays() || (basis.acceptsReplays() && !hasNews),
@@ -157,8 +155,8 @@ final class Reconciler {
         accounts.doubt = doubt.settled(open, next);
     }
 
-    private UnreconciledRestore.Basis basis() {
-        UnreconciledRestore.Basis recorded = accounts.doubt.basis();
-        return recorded != null ? recorded : new UnreconciledRestore.Basis(accounts.history(), List.of(), false);
+    private Doubt.Basis basis() {
+        Doubt.Basis recorded = accounts.doubt.basis();
+        return recorded != null ? recorded : new Doubt.Basis(accounts.history(), List.of(), false);
     }
 }

@@ -1,8 +1,6 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.isp.Locality;
 import hearthcast.protocol.message.Router;
-import java.util.Optional;
 
 /**
  * What one shard thinks of a box.
@@ -11,7 +9,6 @@ import java.util.Optional;
  * @param doubted whether it has failed a viewer, or missed a roll call, and not been heard from since
  * @param trust from 0 to 1; below a tenth the box gets no work
  * @param stays the predicted chance that it stays online for another minute
- * @param locality empty while there is no table of ISPs
  */
 public record BoxReport(
         boolean known,
@@ -24,8 +21,7 @@ public record BoxReport(
         double trust,
         double stays,
         Router router,
-        boolean ipv6,
-        Optional<Locality> locality) {
+        boolean ipv6) {
     static final BoxReport UNKNOWN =
-            new BoxReport(false, false, false, 0, 0, 0, 0, 0, 0, Router.PORT_RESTRICTED, false, Optional.empty());
+            new BoxReport(false, false, false, 0, 0, 0, 0, 0, 0, Router.PORT_RESTRICTED, false);
 }

@@ -1,8 +1,6 @@
 package hearthcast.core.scheduler;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +18,6 @@ final class Parents {
     /** Beyond this a box would turn the child away. */
     private static final double MOST_LOAD = 1.7;
 
-    /** A parent of another ISP counts as this much more loaded, so it is taken only if the child's own are full. */
-    private static final double OUTSIDER_LOAD = 1;
-
     private final Roster roster;
     private final RandomGenerator random;
 
@@ -38,8 +33,7 @@ final class Parents {
      */
     boolean name(Question ask, Tree tree, @Nullable Carried child, Shortlist list) {
         int level = child == null ? 1 : child.level;
-        int most = tree.reel.parents();
-        int count = level == 0 ? 0 : Math.min(most, ask.count);
+        int count = level == 0 ? 0 : Math.min(2, ask.count);
         List<Carried> sources = new ArrayList<>(child == null ? List.of() : child.sources);
         sources.removeIf(source -> !source.serves(roster, ask.nowUs));
         for (Carried kept : sources) {
@@ -51,9 +45,9 @@ final class Parents {
             Carried found = find(ask, tree, level, list);
             if (found != null) {
                 list.add(found.box, found.stripe);
-                if (sources.size() == most) {
+                if (sources.size() == 2) {
                     // The child does not say which it has left.
-                    sources.remove(Collections.max(sources.reversed(), Comparator.comparingDouble(this::load)));
+                    sources.remove(load(sources.getFirst()) > load(sources.getLast()) ? 0 : 1);
                 }
                 sources.add(found);
             }
@@ -64,9 +58,9 @@ final class Parents {
         return list.size() >= count;
     }
 
-    /** With one more child. Each takes about as much from one of its parents as from another. */
+    /** With one more child. Each takes about half from its parent, and half from its spare. */
     private double load(Carried relay) {
-        return (1 + relay.children) / (relay.crowd.reel.parents() * Tree.places(relay, roster));
+        return (1 + relay.children) / (2 * Tree.places(relay, roster));
     }
 
     /** From the next level down. Lower ones are looked at only if that is full, since their places are dearer. */
@@ -79,11 +73,10 @@ final class Parents {
             for (int nth = 0, choices = 0; nth < Math.min(relays.size(), MOST_LOOKED_AT) && choices < CHOICES; nth++) {
                 Carried relay = relays.get((start + nth) % relays.size());
                 if (suits(relay, ask)
-                        && (relay.children < tree.reel.parents() || load(relay) <= MOST_LOAD)
+                        && (relay.children < 2 || load(relay) <= MOST_LOAD)
                         && !list.isListed(relay.index)) {
                     choices++;
-                    double load =
-                            load(relay) + (relay.box.candidates.sharesIspWith(ask.candidates) ? 0 : OUTSIDER_LOAD);
+                    double load = load(relay);
                     best = load < bestLoad ? relay : best;
                     bestLoad = Math.min(load, bestLoad);
                 }

@@ -40,11 +40,10 @@ final class EarlierRelease {
     }
 
     static Accounts doubted(Accounts accounts, boolean knowsPaidLeases) {
-        UnreconciledRestore.Limit limit =
-                knowsPaidLeases ? UnreconciledRestore.Limit.FORGET : UnreconciledRestore.Limit.WAIT;
+        Doubt.Limit limit = knowsPaidLeases ? Doubt.Limit.FORGET : Doubt.Limit.WAIT;
         accounts.doubt = accounts.periods.inDoubt()
                 ? accounts.doubt.carriedOver(accounts.open(), limit)
-                : new UnreconciledRestore(accounts.open(), limit, List.of());
+                : new Doubt(accounts.open(), limit, List.of());
         accounts.periods = accounts.periods.doubted();
         return accounts;
     }

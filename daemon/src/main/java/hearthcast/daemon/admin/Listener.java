@@ -11,7 +11,6 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.Hosts;
-import hearthcast.common.io.Listening;
 import hearthcast.common.tls.Tls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,7 +77,7 @@ public final class Listener implements AutoCloseable {
             refusals.put(refusal, new LongAdder());
         }
         try {
-            server.bind(Listening.only(address), BACKLOG);
+            server.bind(address, BACKLOG);
         } catch (IOException e) {
             server.stop(0);
             throw new BadInput(
@@ -198,11 +197,9 @@ public final class Listener implements AutoCloseable {
             return refuse(Refusal.UNAUTHORIZED, 401, "the server does not accept this token or certificate");
         }
         String query = exchange.getRequestURI().getRawQuery();
-        InetSocketAddress caller = exchange.getRemoteAddress();
         try {
             try {
-                afterwards.add(
-                        route.gate.enter(new AdminRequest(query, new byte[0], caller), bodyBytes(exchange, route)));
+                afterwards.add(route.gate.enter(new AdminRequest(query, new byte[0]), bodyBytes(exchange, route)));
             } catch (IOException | BadInput refusal) {
                 discard(exchange.getRequestBody(), route.maxBodyBytes);
                 throw refusal;
@@ -211,7 +208,7 @@ public final class Listener implements AutoCloseable {
             if (body.length > route.maxBodyBytes) {
                 return refuse(Refusal.TOO_LARGE, 413, "the body is over " + route.maxBodyBytes + " bytes");
             }
-            return route.handler.handle(new AdminRequest(query, body, caller));
+            return route.handler.handle(new AdminRequest(query, body));
         } catch (BadInput e) {
             return refuse(Refusal.BAD_REQUEST, 400, String.valueOf(e.getMessage()));
         } catch (IOException e) {

@@ -22,14 +22,14 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-public final class CheckCommands {
+final class CheckCommands {
     private CheckCommands() {}
 
     @Command(
             name = "check",
             description =
                     "Checks a run's record against the five promises, and writes its report into the first folder.")
-    public static final class Check implements Callable<Integer> {
+    static final class Check implements Callable<Integer> {
         @Spec
         CommandSpec spec;
 
@@ -77,7 +77,7 @@ public final class CheckCommands {
     @Command(
             name = "availability",
             description = "Replays a trace through the availability predictor and prints its accuracy as JSON.")
-    public static final class Availability implements Runnable {
+    static final class Availability implements Runnable {
         @Spec
         CommandSpec spec;
 

@@ -27,11 +27,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-public final class DrillCommands {
+final class DrillCommands {
     private DrillCommands() {}
 
     @Command(name = "drill", description = "Runs a scenario in real time on real processes, and checks the promises.")
-    public static final class RunDrill implements Callable<Integer> {
+    static final class RunDrill implements Callable<Integer> {
         private static final int LARGEST_SHRINK = 1_024;
 
         @Spec
@@ -121,7 +121,7 @@ public final class DrillCommands {
     }
 
     @Command(name = "drill-fleet", hidden = true, description = "One of a drill's fleet processes.")
-    public static final class RunFleet implements Runnable {
+    static final class RunFleet implements Runnable {
         @Parameters(index = "0")
         Path out;
 
@@ -135,7 +135,7 @@ public final class DrillCommands {
     }
 
     @Command(name = "drill-server", hidden = true, description = "One of a drill's schedulers or origins.")
-    public static final class RunServer implements Runnable {
+    static final class RunServer implements Runnable {
         @Parameters(index = "0")
         Path out;
 
@@ -149,7 +149,7 @@ public final class DrillCommands {
     }
 
     @Command(name = "drill-control", hidden = true, description = "One of a drill's control replicas.")
-    public static final class RunControl implements Callable<Integer> {
+    static final class RunControl implements Callable<Integer> {
         @Parameters(index = "0")
         Path out;
 

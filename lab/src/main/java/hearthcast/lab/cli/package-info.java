@@ -1,4 +1,4 @@
-/** The commands that simulate, drill, check and measure. */
+/** The command line. */
 @NullMarked
 package hearthcast.lab.cli;
 

@@ -12,7 +12,8 @@ import hearthcast.lab.rig.DriftingEnv;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
-import hearthcast.lab.world.LiveShow;
+import hearthcast.lab.scenario.Scenario;
+import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -29,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,7 @@ public final class HostedServer implements Wiring {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress side;
-    private final SideEgress datagrams;
+    private final LongConsumer toHomes;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -62,7 +64,7 @@ public final class HostedServer implements Wiring {
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
         side = new SideEgress(rig, recorder("-side"));
-        datagrams = me.role() == Role.ORIGIN ? side : new SideEgress(rig, recorder("-placement"));
+        toHomes = me.role() == Role.ORIGIN ? side::beforeSending : placementMeter();
     }
 
     /** Serves until the process is ended. */
@@ -78,7 +80,7 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, datagrams);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side, toHomes);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
@@ -97,6 +99,15 @@ public final class HostedServer implements Wiring {
                 .label(me.role().label() + rig.cluster().spec().servers().indexOf(me) + suffix + "-"
                         + System.currentTimeMillis());
         return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(rig.world()));
+    }
+
+    private LongConsumer placementMeter() {
+        int schedulers = world.scenario().regions().stream()
+                .mapToInt(Scenario.Area::schedulers)
+                .sum();
+        PlacementEgress placement = new PlacementEgress(world.scenario().capBytesPerS(), schedulers);
+        SideEgress egress = new SideEgress(rig, recorder("-placement"));
+        return bytes -> egress.beforeSending(placement.covered(rig.nowUs(), bytes));
     }
 
     private OriginProcess startOrigin() throws IOException {
@@ -120,7 +131,7 @@ public final class HostedServer implements Wiring {
                 me,
                 cluster.dataDir(me),
                 new OriginProcess.Hooks(this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
-        for (LiveShow title : world.programme().liveTitles()) {
+        for (LiveTitle title : world.programme().liveTitles()) {
             Thread.ofVirtual().start(() -> encode(title, origin));
         }
         Thread.ofVirtual().start(() -> countBids(origin, recorder("-bids")));
@@ -148,11 +159,13 @@ public final class HostedServer implements Wiring {
     }
 
     /** Stands for the encoder. After a restart it carries on from the newest segment. */
-    private void encode(LiveShow title, OriginProcess origin) {
+    private void encode(LiveTitle title, OriginProcess origin) {
         rig.awaitTime(title.firstPublishedUs());
-        for (int part = Math.max(0, title.newestAt(rig.nowUs())); part < title.parts(); part++) {
-            rig.awaitTime(title.publishedUs(part));
-            title.edges(part).forEach(origin::published);
+        for (int sequence = Math.max(0, title.newestAt(rig.nowUs())); sequence < title.segments(); sequence++) {
+            rig.awaitTime(title.publishedUs(sequence));
+            for (int track = 0; track <= world.programme().indexTrack(); track++) {
+                origin.published(SegmentKey.of(title.id(), track, sequence));
+            }
         }
     }
 
@@ -164,6 +177,7 @@ public final class HostedServer implements Wiring {
         }
         return title < world.scenario().catalog().titles()
                 ? sequence < world.scenario().catalog().segmentsPerTitle()
-                : world.programme().liveTitles().stream().anyMatch(live -> live.isPublished(segment, rig.nowUs()));
+                : world.programme().liveTitles().stream()
+                        .anyMatch(live -> live.id() == title && sequence <= live.newestAt(rig.nowUs()));
     }
 }

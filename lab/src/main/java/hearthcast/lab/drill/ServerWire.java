@@ -15,6 +15,7 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.Sender;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class ServerWire implements Sender {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress egress;
+    private final LongConsumer toHomes;
     private final DatagramPaths paths;
     private final DelayLine line;
     private final int region;
@@ -48,13 +50,15 @@ final class ServerWire implements Sender {
             Env real,
             Overlay overlay,
             @Nullable SchedulerMeter meter,
-            SideEgress egress) {
+            SideEgress egress,
+            LongConsumer toHomes) {
         this.rig = rig;
         this.me = me;
         this.real = real;
         this.overlay = overlay;
         this.meter = meter;
         this.egress = egress;
+        this.toHomes = toHomes;
         ClusterSpec spec = rig.cluster().spec();
         paths = new DatagramPaths(rig.world().scenario().network(), spec);
         line = new DelayLine(loop);
@@ -105,7 +109,7 @@ final class ServerWire implements Sender {
     }
 
     private void sendHome(long from, long to, DirectBuffer datagram, int length) {
-        egress.beforeSending(length + HEADER_BYTES);
+        toHomes.accept(length + HEADER_BYTES);
         long waitUs = waitUs();
         long socket = overlay.socketOf(to);
         if (waitUs != DatagramBudget.DROPPED && socket != 0) {

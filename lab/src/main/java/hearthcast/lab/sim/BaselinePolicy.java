@@ -1,7 +1,6 @@
 package hearthcast.lab.sim;
 
 import hearthcast.core.Home;
-import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.lab.baseline.BaselineCounter;
@@ -56,8 +55,7 @@ record BaselinePolicy(String name, Tactics tactics) implements Policy {
     }
 
     @Override
-    public OriginCore origin(
-            Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+    public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
         Surroundings around = surroundings(env, directory);
         PlainOrigin origin = new PlainOrigin(around, limiter);
         return new OriginCore(origin, origin, origin::onPublished, around.counters());

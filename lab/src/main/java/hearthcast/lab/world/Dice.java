@@ -25,8 +25,7 @@ record Dice(long seed) {
         ROUTER,
         REBIND,
         BUSY,
-        NEW_TITLES,
-        ISP
+        NEW_TITLES
     }
 
     long bits(Use use, long subject, long detail) {

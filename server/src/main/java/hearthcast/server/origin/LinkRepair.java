@@ -70,10 +70,12 @@ final class LinkRepair implements Chores.Round {
         for (Map.Entry<Server, OriginWatch.Standing> peer : standings.entrySet()) {
             Long relinked = peer.getValue().relinked();
             try {
-                for (int title : relinked.equals(levelAt.remove(peer.getKey())) ? copied : inPlace()) {
-                    compare(peer.getKey(), title);
+                if (relinked != OriginWatch.Standing.NOT_KEPT) {
+                    for (int title : relinked.equals(levelAt.remove(peer.getKey())) ? copied : inPlace()) {
+                        compare(peer.getKey(), title);
+                    }
+                    levelAt.put(peer.getKey(), relinked);
                 }
-                levelAt.put(peer.getKey(), relinked);
             } catch (IOException | BadInput e) {
                 failure = e.getMessage();
             }

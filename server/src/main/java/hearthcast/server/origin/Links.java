@@ -16,16 +16,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Some links of one title, with what it takes to follow them. */
-public record Links(int title, Permit permit, List<SourceLink> links) {
+record Links(int title, Permit permit, List<SourceLink> links) {
     /**
-     * How origins are let in to the source.
-     *
      * @param stamp rises with every change, so that origins agree on whose are the newer
      * @param amends the stamp that a publisher's links gave it, if its headers have been changed since, or 0
      * @param changes the latest of each header that has been changed since, oldest first
      * @param earlier while a title is linked anew, what its older links need, oldest first
      */
-    public record Permit(
+    record Permit(
             SourceAccess access,
             long stamp,
 
@@ -45,7 +43,7 @@ public record Links(int title, Permit permit, List<SourceLink> links) {
             }
         }
 
-        public Permit(SourceAccess access, long stamp, List<Permit> earlier) {
+        Permit(SourceAccess access, long stamp, List<Permit> earlier) {
             this(access, stamp, 0, List.of(), earlier);
         }
 
@@ -115,7 +113,7 @@ public record Links(int title, Permit permit, List<SourceLink> links) {
                     .toList();
         }
 
-        public SourceAccess accessFor(SourceLink link) {
+        SourceAccess accessFor(SourceLink link) {
             return earlier.stream()
                     .filter(old -> link.stamp() <= old.stamp)
                     .findFirst()
@@ -146,12 +144,12 @@ public record Links(int title, Permit permit, List<SourceLink> links) {
     }
 
     /** Enough to tell whether two origins' links of a title differ. */
-    public record Summary(Permit permit, long digest) {}
+    record Summary(Permit permit, long digest) {}
 
     /** New values of headers, for those of these titles that read from the headers' hosts. */
-    public record NewHeaders(List<Integer> titles, List<SourceAccess.Header> headers) {}
+    record NewHeaders(List<Integer> titles, List<SourceAccess.Header> headers) {}
 
-    public Links {
+    Links {
         links = List.copyOf(links);
     }
 

@@ -1,6 +1,6 @@
 package hearthcast.server.source;
 
-import hearthcast.client.index.Uris;
+import hearthcast.client.hls.Uris;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayDeque;

@@ -14,13 +14,10 @@ import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.DirectoryOffer;
-import hearthcast.client.directory.ExcerptQuery;
-import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.directory.Urgency;
-import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.Listener;
@@ -183,33 +180,23 @@ class DirectoryUnderCapTest {
     }
 
     @Test
-    void aHomeOfAnOldReleaseIsToldWhyItGetsNoDirectory() throws Exception {
-        supply.publish(signed(1, Set.of(), false));
-
-        try (AdminClient client = AdminClient.home(cluster.trust())) {
-            assertThatThrownBy(() ->
-                            client.send(uri.resolve(DirectoryOffer.HEAD + "?after=0"), "GET", new byte[0], 1 << 20))
-                    .hasMessageContaining("before 0.6.0");
-        }
-    }
-
-    @Test
     void aReplyThatKeepsComingIsWaitedFor() throws Exception {
         share = CapSplit.LEAST_OF_SCHEDULER;
         Listing listing = signed(1, Set.of(), false);
         supply.publish(listing);
-        URI part = uri.resolve(page(listing, 0));
+        String page = listing.head().pages().get(0);
+        URI part = uri.resolve(DirectoryOffer.PART + "?hash=" + page);
 
         try (AdminClient client = AdminClient.home(cluster.trust())) {
             Duration limit = Duration.ofSeconds(1);
             assertThat(client.withTimeoutForSilence(limit).send(part, "GET", new byte[0], 1 << 20))
-                    .hasSizeGreaterThan(2 * (int) CapSplit.LEAST_OF_SCHEDULER);
+                    .isEqualTo(listing.parts(false).get(page));
             assertThatThrownBy(() -> client.withTimeout(limit).send(part, "GET", new byte[0], 1 << 20))
                     .isInstanceOf(HttpTimeoutException.class);
         }
     }
 
-    /** Homes that poll and then ask for a page's titles, again and again, and wait 4 s for each. */
+    /** Homes that ask for a head and then a page, again and again, with the patience of 0.4.0. */
     private final class Crowd implements AutoCloseable {
         final LongAdder bytes = new LongAdder();
         final LongAdder refusals = new LongAdder();
@@ -224,11 +211,11 @@ class DirectoryUnderCapTest {
         Crowd(Listing listing, Urgency urgency) {
             String says = "&" + Urgency.PARAMETER + "=" + urgency;
             for (int home = 0; home < 120; home++) {
-                String page = page(listing, home % PAGES);
+                String page = listing.head().pages().get(home % PAGES);
                 var _ = threads.submit(() -> {
                     while (!threads.isShutdown()) {
-                        ask(ExcerptReply.POLL + "?after=0" + says);
-                        ask(page + says);
+                        ask(DirectoryOffer.HEAD + "?after=0" + says);
+                        ask(DirectoryOffer.PART + "?hash=" + page + says);
                         Thread.sleep(200);
                     }
                     return true;
@@ -254,12 +241,6 @@ class DirectoryUnderCapTest {
             threads.close();
             client.close();
         }
-    }
-
-    private static String page(Listing listing, int number) {
-        List<Integer> place = List.of(SegmentKey.MAX_TITLES / CatalogPage.IDS + number);
-        return ExcerptReply.POLL + "?after=" + listing.version() + "&" + ExcerptReply.FOLLOWS_UP
-                + new ExcerptQuery(List.of(), List.of(), place, List.of(), 0).inQuery();
     }
 
     private HomeDirectory home() throws IOException {

@@ -24,8 +24,7 @@ public final class Addresses {
                 : pack(address, Address::ofLasting);
     }
 
-    /** For a stranger's. */
-    public static long ofSender(InetSocketAddress address) {
+    static long ofSender(InetSocketAddress address) {
         return pack(address, Address::ofSender);
     }
 

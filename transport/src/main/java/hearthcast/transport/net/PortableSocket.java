@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.UnsupportedAddressTypeException;
-import java.util.concurrent.atomic.AtomicLong;
 import jdk.net.ExtendedSocketOptions;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -34,7 +33,6 @@ final class PortableSocket implements DatagramSocket {
     private final ByteBuffer in = ByteBuffer.allocateDirect(DatagramSocket.MAX_BYTES + 1);
     private final ByteBuffer out = ByteBuffer.allocateDirect(DatagramSocket.MAX_BYTES);
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
-    private final AtomicLong unsent = new AtomicLong();
 
     private Receiver receiver = (_, _, _) -> {};
 
@@ -86,16 +84,10 @@ final class PortableSocket implements DatagramSocket {
         }
         datagram.getBytes(0, out.clear(), length);
         try {
-            unsent.addAndGet(channel.send(out.flip(), Addresses.toSocket(to)) < length ? 1 : 0);
+            channel.send(out.flip(), Addresses.toSocket(to));
         } catch (IOException | UnsupportedAddressTypeException e) {
-            unsent.incrementAndGet();
             LOG.debug("a datagram was not sent", e);
         }
-    }
-
-    @Override
-    public long unsent() {
-        return unsent.get();
     }
 
     @Override

@@ -2,7 +2,9 @@ package hearthcast.transport.net;
 
 import hearthcast.BadInput;
 import hearthcast.protocol.Address;
-import java.util.function.Consumer;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ final class SideSocket implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SideSocket.class);
 
     private final Supplier<DatagramSocket> opener;
-    private Consumer<DatagramSocket> preparer = _ -> {};
+    private final List<InetAddress> sources = new ArrayList<>();
     private @Nullable DatagramSocket socket;
 
     SideSocket(Loop loop, long beside) {
@@ -25,8 +27,8 @@ final class SideSocket implements AutoCloseable {
         this.opener = opener;
     }
 
-    void onOpened(Consumer<DatagramSocket> task) {
-        preparer = task;
+    void sendFrom(InetAddress source) {
+        sources.add(source);
     }
 
     void send(long to, DirectBuffer datagram, int length) {
@@ -38,7 +40,7 @@ final class SideSocket implements AutoCloseable {
                 LOG.debug("a datagram was not sent", e);
                 return;
             }
-            preparer.accept(socket);
+            sources.forEach(socket::sendFrom);
         }
         socket.send(to, datagram, length);
     }

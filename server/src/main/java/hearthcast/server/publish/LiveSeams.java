@@ -1,0 +1,112 @@
+package hearthcast.server.publish;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the discontinuity numbers of a title's playlists in step, as RFC 8216, 6.2.4, asks. Each restart adds one to the
+ * encoder's own, and a playlist that is new or has been away takes on what the others add. Thread-safe.
+ */
+final class LiveSeams {
+    /** A playlist's newest segment: the encoder's number, what is added to its count, and when it was taken. */
+    record Edge(long number, long added, long takenMs) {}
+
+    /** The count of discontinuities to come up to, and the encoder's number from which on. */
+    record Owed(long discontinuities, long from) {
+        static final Owed NOTHING = new Owed(0, 0);
+    }
+
+    /** The encoder's number that a playlist was to take next, and the one that it went on with. */
+    record Skip(long from, long to) {
+        /** A sibling may be a segment or two behind. */
+        boolean passes(long number) {
+            return from >= 0 && from < to && number >= from - 2 && number <= to;
+        }
+    }
+
+    private final Map<String, Edge> edges = new HashMap<>();
+
+    /** How many restarts each playlist has counted, the most that any has, and since when. */
+    private final Map<String, Integer> counted = new HashMap<>();
+
+    private int most;
+    private long mostSinceMs;
+    private long mostDiscontinuities;
+    private Skip mostSkip = new Skip(0, 0);
+    /** The last {@link #clearance}, and the count of discontinuities that it was for. */
+    private long clearance;
+
+    private long clearedAt = -1;
+
+    /**
+     * A playlist that goes on as before has to count another's restart, as when a backup stream has an encoder of its
+     * own. One that listed its newest segment before that may be about to restart too. One that still lists what the other
+     * has missed counts it at the same segment.
+     *
+     * @param from the number that it takes next
+     * @param last the last that it lists
+     */
+    synchronized Owed owedBy(String path, long from, long last, long sightedMs) {
+        boolean listsSkipped = mostSkip.passes(from) && last + 2 >= mostSkip.to;
+        return counted.getOrDefault(path, 0) < most && (listsSkipped || sightedMs > mostSinceMs)
+                ? new Owed(mostDiscontinuities, listsSkipped ? mostSkip.to : 0)
+                : Owed.NOTHING;
+    }
+
+    /** Another publisher had counted so many restarts for it, and may have died before the other playlists had theirs. */
+    synchronized void adopt(String path, int restarts, long discontinuities) {
+        counted.put(path, restarts);
+        mostDiscontinuities = restarts > most ? discontinuities : mostDiscontinuities;
+        most = Math.max(most, restarts);
+    }
+
+    synchronized int restarts(String path) {
+        return counted.getOrDefault(path, 0);
+    }
+
+    synchronized void onSeam(String path, LiveWindow.Seam seam, Skip skip, long discontinuities, long nowMs) {
+        int count = seam == LiveWindow.Seam.JOINED
+                ? most
+                : counted.getOrDefault(path, 0) + (seam == LiveWindow.Seam.MARKED ? 1 : 0);
+        counted.put(path, count);
+        mostSinceMs = count > most ? nowMs : mostSinceMs;
+        mostDiscontinuities = count > most ? discontinuities : mostDiscontinuities;
+        mostSkip = count > most ? skip : mostSkip;
+        most = Math.max(most, count);
+    }
+
+    /**
+     * How far a new run's numbers are to be ahead of the encoder's, if they would be so far. The first playlist decides for all.
+     *
+     * @param length that of its window
+     */
+    synchronized long clearance(long discontinuities, long ahead, int length) {
+        if (discontinuities != clearedAt) {
+            clearedAt = discontinuities;
+            clearance = ahead < length ? 2L * length : 0;
+        }
+        return clearance;
+    }
+
+    synchronized void onTaken(String path, Edge edge) {
+        edges.put(path, edge);
+    }
+
+    /**
+     * What to add for a playlist that starts a run with the encoder's segments {@code first} to {@code last}. Null unless
+     * it is new, or another has gone on without it and is among those segments.
+     */
+    synchronized @Nullable Long addedFor(String path, long first, long last, int segmentMs) {
+        Edge own = edges.get(path);
+        Optional<Edge> latest = edges.values().stream()
+                .filter(other -> own == null
+                        || (other.takenMs > own.takenMs + segmentMs * 3L / 2
+                                && other.number >= first - 1
+                                && other.number <= last + 1))
+                .max(Comparator.comparingLong(Edge::takenMs).thenComparingLong(Edge::added));
+        return latest.map(Edge::added).orElse(null);
+    }
+}

@@ -1,0 +1,223 @@
+package hearthcast.server.publish;
+
+import hearthcast.BadInput;
+import hearthcast.client.hls.TitleIndex;
+import hearthcast.core.catalog.Title;
+import hearthcast.server.control.Predecessor;
+import hearthcast.server.origin.Claim;
+import hearthcast.server.origin.Superseded;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a publisher that does not stand by. Its edition is always a new one, which ends any other publisher. If the
+ * channel is running, that edition carries its programme on from the last index, so players need not reload. A finished
+ * encoder that only repeats the channel's recording gets no edition, since it may list just a part of that. Nor does an
+ * unfinished one, until it has made a segment.
+ */
+final class LiveStart {
+    /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
+    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+
+    /** @param isClaimed whether its publisher has been shut out, and had written nothing but {@code newest} */
+    private record Running(Title title, TitleIndex index, Map<Integer, Long> newest, boolean isClaimed) {}
+
+    private final Destination destination;
+    private final String name;
+    private final InstantSource calendar;
+    private final Supplier<LiveStream> streams;
+    private final Consumer<String> notices;
+
+    private LiveStream stream;
+    private @Nullable Running running;
+    private boolean leaps;
+    private boolean hasSoughtRecording;
+    private @Nullable Recording recording;
+    private boolean isLacking;
+    /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
+    private boolean finishesEvent;
+    /** Whether an origin that is out of reach may have the channel's end. */
+    private boolean isEndHidden;
+
+    LiveStart(
+            Destination destination,
+            String name,
+            InstantSource calendar,
+            LiveStream first,
+            Supplier<LiveStream> streams,
+            Consumer<String> notices) {
+        this.destination = destination;
+        this.name = name;
+        this.calendar = calendar;
+        this.stream = first;
+        this.streams = streams;
+        this.notices = notices;
+    }
+
+    static String waitsToReplace(String name) {
+        return name + " stays as it is until the encoder makes a segment";
+    }
+
+    LiveStream stream() {
+        return stream;
+    }
+
+    /** Call when {@link #stream} is ready. Whether it has only repeated the recording so far. If not, it may now be another stream. */
+    boolean repeatsRecording(long nowMs) throws IOException {
+        if (!hasSoughtRecording) {
+            recording = isEncoderRunning() ? null : findRecording();
+            hasSoughtRecording = true;
+        }
+        Recording last = recording;
+        if (last == null) {
+            return false;
+        }
+        boolean repeats = !isEncoderRunning();
+        last.meet(stream.dropTaken());
+        if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
+            finishesEvent = last.isOfSameEvent();
+            if (!finishesEvent
+                    && (stream.source().hasUntaken() || stream.source().problem() != null)) {
+                throw new IOException("some of the encoder's files cannot be read, so it may have the event that "
+                        + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
+            }
+            repeats = finishesEvent && last.hasEnded();
+            isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination);
+            if (repeats && !isLacking && stream.isEnding(nowMs) && last.differsEarlier()) {
+                throw new BadInput("the encoder has the last segment of " + name
+                        + "'s recording, but others before it. To replace the recording, unpublish it first.");
+            }
+        }
+        if (!repeats) {
+            recording = null;
+            stream = streams.get();
+        }
+        return repeats;
+    }
+
+    /** The recording that it has repeated, if the encoder turns out to have all of that and more. */
+    @Nullable
+    Recording lackingRecording() {
+        return isLacking ? recording : null;
+    }
+
+    /** An encoder, or one of its streams, may have died without an end. */
+    private boolean isEncoderRunning() {
+        return !stream.source().hasEnded() && stream.source().isSeenToRun();
+    }
+
+    private @Nullable Recording findRecording() throws IOException {
+        Title title = destination.currentNow(name);
+        if (title == null || !title.live()) {
+            return null;
+        }
+        TitleIndex index = LiveStream.readIndex(destination, destination.newest(title.id()));
+        isEndHidden = stream.source().hasEnded()
+                && (index == null || !index.hasEnded())
+                && !destination.isCurrentAtAllKeepers(title.id());
+        return index != null
+                        && (index.hasEnded() || isAbandoned(index))
+                        && index.playlists().keySet().containsAll(stream.entries())
+                ? new Recording(title.id(), index)
+                : null;
+    }
+
+    /** Call before anything that drops the channel's past. Nobody is waiting for an encoder that has finished. */
+    private void requireNoHiddenEnd() throws IOException {
+        if (isEndHidden && stream.source().hasEnded()) {
+            throw new IOException(
+                    "the encoder has finished, and an origin that is out of reach may have more of " + name
+                            + "'s recording than it lists. Start the origins and run this again, or unpublish it to start afresh.");
+        }
+    }
+
+    private boolean isAbandoned(TitleIndex index) {
+        return Leap.ageMs(index, calendar) > ABANDONED_AFTER.toMillis();
+    }
+
+    /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */
+    @Nullable
+    Title proceed(long nowMs) throws IOException {
+        Running from = running;
+        if (from == null) {
+            running = findRunning();
+            if (running != null) {
+                return adopt(running, nowMs);
+            }
+            requireNoHiddenEnd();
+            return stream.start(destination, name, nowMs);
+        }
+        Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
+        if (after == null) {
+            requireNoHiddenEnd();
+            if (finishesEvent) {
+                // Nobody is watching any more, and a new programme has all that the encoder lists.
+                finishesEvent = false;
+                return startOver();
+            }
+            leaps = true;
+            return adopt(from, nowMs);
+        }
+        notices.accept(name + " is running, so its players carry on; unpublish it first to start afresh");
+        stream.moveTo(destination.newTitleId(name));
+        try {
+            return stream.start(destination, name, after, nowMs);
+        } catch (Superseded _) {
+            // A second seal could drive the same standby ahead of it again.
+            leaps = true;
+            return startOver();
+        }
+    }
+
+    private @Nullable Title startOver() {
+        running = null;
+        stream = streams.get();
+        return null;
+    }
+
+    /** Null if players may have had, or may yet get, other segments under the numbers that follow the adopted index. */
+    private @Nullable Predecessor ifNumbersAreFree(Running from) throws IOException {
+        int edition = from.title.id();
+        Predecessor alone = stream.source().wroteAdopted()
+                ? new Rivals(destination).ifLastWriter(edition, stream.adoptedTerm())
+                : null;
+        // A standby takes a claimed edition back if this start is slow.
+        if (alone != null || !from.isClaimed || !from.newest.equals(destination.newest(edition))) {
+            return alone;
+        }
+        Claim last = destination.seal(edition);
+        return last != null && last.newest().equals(from.newest) ? new Predecessor(edition) : null;
+    }
+
+    /** Shuts out its publisher, if that can be done. */
+    private @Nullable Running findRunning() throws IOException {
+        Title title = destination.currentNow(name);
+        Running seen = title == null || !title.live() ? null : read(title, destination.newest(title.id()), false);
+        Claim claim = seen == null ? null : destination.claim(seen.title.id());
+        return seen == null || claim == null ? seen : read(seen.title, claim.newest(), true);
+    }
+
+    private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
+        TitleIndex index = LiveStream.readIndex(destination, newest);
+        return index == null
+                        || index.hasEnded()
+                        || (isAbandoned(index) && !finishesEvent)
+                        || !stream.source().canFollow(index)
+                ? null
+                : new Running(title, index, newest, isClaimed);
+    }
+
+    private @Nullable Title adopt(Running from, long nowMs) throws IOException {
+        // A leap drops the past, which a recording then gets again from its encoder.
+        long missedMs = leaps && stream.source().hasEnded() ? Long.MAX_VALUE : Leap.ageMs(from.index, calendar);
+        stream = streams.get();
+        Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, false) : null);
+        stream.adopt(destination, from.title, adoption, from.newest, nowMs);
+        return null;
+    }
+}
