@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>hearthcast</groupId>
   <artifactId>hearthcast-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
 
   <modules>
@@ -16,8 +16,11 @@
     <module>daemon</module>
     <module>raft</module>
     <module>server</module>
+    <module>publisher</module>
     <module>box</module>
     <module>lab</module>
+    <module>app</module>
+    <module>suite</module>
   </modules>
 
   <properties>
@@ -26,10 +29,9 @@
     <netty.version>4.2.22.Final</netty.version>
     <ratis.version>3.3.0</ratis.version>
     <jackson.version>3.3.0</jackson.version>
+    <junit.version>6.1.3</junit.version>
     <checkout>${maven.multiModuleProjectDirectory}</checkout>
     <build.folder>target</build.folder>
-    <test.forks>1</test.forks>
-    <test.untimedForks>${test.forks}</test.untimedForks>
   </properties>
 
   <dependencies>
@@ -41,7 +43,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -103,42 +105,9 @@
         <version>3.6.1</version>
         <configuration>
           <workingDirectory>${checkout}</workingDirectory>
-          <argLine>@common/src/main/resources/hearthcast/jvm/required.options -XX:-UsePerfData</argLine>
+          <argLine>@common/src/main/resources/hearthcast/jvm/required.options @suite/jvm.options</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- Tests run one at a time unless they ask for @Execution(CONCURRENT). -->
-          <systemPropertyVariables>
-            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
-            <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
-            <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
-          </systemPropertyVariables>
-          <!-- For what a test's own timeout cannot end: jqwik's properties, and loops that ignore an interrupt. -->
-          <forkedProcessTimeoutInSeconds>4500</forkedProcessTimeoutInSeconds>
-          <forkCount>${test.forks}</forkCount>
-          <environmentVariables>
-            <HEARTHCAST_PORT_SHARE>${surefire.forkNumber}/${test.forks}</HEARTHCAST_PORT_SHARE>
-          </environmentVariables>
         </configuration>
-        <executions>
-          <execution>
-            <id>default-test</id>
-            <configuration>
-              <excludedGroups>real-time</excludedGroups>
-              <forkCount>${test.untimedForks}</forkCount>
-              <environmentVariables>
-                <HEARTHCAST_PORT_SHARE>${surefire.forkNumber}/${test.untimedForks}</HEARTHCAST_PORT_SHARE>
-              </environmentVariables>
-            </configuration>
-          </execution>
-          <!-- These hold real processes to deadlines, so they wait until the tests that fill every core are done. -->
-          <execution>
-            <id>real-time</id>
-            <goals><goal>test</goal></goals>
-            <configuration>
-              <groups>real-time &amp; !whole-machine</groups>
-              <reportNameSuffix>real-time</reportNameSuffix>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

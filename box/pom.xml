@@ -5,7 +5,7 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>hearthcast-box</artifactId>
   <description>The disk cache, the gateway and the home's process.</description>
@@ -40,8 +40,15 @@
     <!-- Tests play what the real publisher stores. -->
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-server</artifactId>
+      <artifactId>hearthcast-publisher</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-publisher</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
     <dependency>

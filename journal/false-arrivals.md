@@ -41,3 +41,20 @@ Honest viewers with a full uplink get 88 to 96% on seven seeds, with and without
 
 A liar that knows the queue, under a limit that does not overflow the buffer, keeps that limit: behind 7 or 20 ms at 16 Mbps the household keeps 16%. So does a clock 1% slow behind 7 ms.
 One that really delays its first answers, or acknowledges packets that it never got, cannot be told from a longer route by anything that the box sees.
+
+## A viewer that really delays
+
+It holds each packet for as much of 200 ms as the box's queue has not, so its round trip never moves. A route can hide only as much queue as its round trip, so only far ones matter, and loss is then the only sign.
+Tried: where no route is nearer than 100 ms, any loss turns on the [ceiling](short-buffers.md). In virtual time, on a 20 Mbps line under a limit of 16, on three new seeds:
+
+| | Household, beside a liar that hides 100 ms | 200 ms | 400 ms | An honest viewer at 200 ms with 0.1% of loss, of the limit | With 1% |
+|---|---|---|---|--:|--:|
+| As it is | 35 to 52% | 37 to 49% | 50 to 60% | 93% | 92% |
+| The ceiling at any loss on a line that was clean | 34 to 44% | 37 to 49% | 50 to 60% | 82% | 92% |
+| At any loss | 34 to 44% | 37 to 49% | 58 to 62% | 77% | 80% |
+| The same, and it rises a third as fast | 78 to 84% | 50 to 79% | 58 to 60% | 79% | 76% |
+
+I expected the first two to do, and they gained nothing: the ceiling is back up before the household's next loss. The third misses 80% too, and takes a sixth from every far viewer on a lossy line to slow a liar who gains nothing by it. None was kept.
+
+Believing near routes over far ones was not built. A near viewer with a full downlink would then hold the whole box back, and the liar need only be alone.
+What holds is the household's limit, and that a liar hides no more queue than it adds delay: `oneThatDelaysPacketsIsStillHeld...`.

@@ -116,3 +116,36 @@ On every start, a replica:
 Any directory that an entry depends on is flushed with it.
 
 A replica whose full disk is freed rejoins with one peer, since the process remembers what it has promised.
+
+## Blank folders
+
+**Problem.** A tester lost all credit by `recover`, with one disk empty, one as `init` had made it, and the survivor paused. Any snapshot counted as data, so the two
+went on in a term a billion ahead, and overwrote the third. `BlankFolderTest` showed the same for two blank folders, and for a damaged log before a group's first snapshot.
+It also showed a quieter form: beside a third that answers, two blank folders passed for old disks, so the group went on with no `recover`, and control never learnt that entries might be gone.
+
+| Option | Against |
+|---|---|
+| Have `init` mark the folder, and the first start remove the mark | A copy of the folder has the mark too. It says no more than the empty log does. |
+| Found a group only from three blank folders | A new cluster with one empty disk would wait, and control has no command to found it. |
+| **A folder with no entry and no vote is lost, once any replica shows that the group has run** | Three blank or empty disks still pass for a new group. No disk then has anything to lose. |
+
+A replica that merely starts late in a new group is taken for lost too. It is then the only one, since the first leader had the other's vote.
+
+**Wrong guesses.** I first counted a restored folder as unused as well. Two that were restored beside a third that was missed then called themselves lost.
+And I first refused `recover` whenever no entry was at hand, which left control no way on when all three logs were gone, though the other servers have its state.
+That is allowed once all three answer. A test had it beside a silent third, which is the very loss.
+
+## Slow disks
+
+**Problem.** With 3 s a sync on all three disks, the ledger answered no receipt, and every replica was healthy. A follower syncs twice for a batch, and the leader gave a call up after 3 s.
+It then sent the batch again with newer entries, which took as long.
+
+| Option | Against |
+|---|---|
+| Double the limit after each late call | Some 20 s to adapt, and a partition would raise it too. |
+| The follower says that it is still working | A leader of 0.6.0 could not read that. |
+| **Wait 32 s for a batch, and hang up as soon as a beat goes unanswered** | A connection that alone is dropped in silence takes 32 s to replace. |
+
+In one run with six boxes and 3 s a sync, the ledger then answered 937 receipts in 60 s, repeats included, and the boxes' backlog stayed near 310. It had risen to 583.
+A leader that commits nothing for 16 s is now unhealthy, which covers two followers that are slower still. An election on such disks should not finish, by its three syncs in a row;
+replicas without a leader are unhealthy already.

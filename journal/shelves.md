@@ -1,6 +1,6 @@
 # Shelves: what a box holds
 
-This is version 0.2.0's design. [cold-start.md](cold-start.md) says what has replaced it.
+This is version 0.2.0's design. [cold-start.md](cold-start.md) says what has replaced it. [small-caches.md](small-caches.md) has what shards do when caches are scarce.
 
 ## The problem
 

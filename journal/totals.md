@@ -23,3 +23,20 @@ acknowledgement would then count two receipts where the ledger has one. The ledg
 | Grants that were used, which is the floor | 11,201 | 11,370 | 8,246 | 0.96 |
 
 I had expected the first rule to do. But a live viewer turns to each spare source only now and then, and every lease after such a pause had its own receipt.
+
+## A last call
+
+A grant that was used for all its 100 s was credited up to 142 s after its first upload, against a promise of 120. A total now has a last call at 113 s. Alone that would make a batch for
+each, so from some age on a total joins any batch that leaves, even if it may grow; its later leases then have their own receipts.
+
+One box in `TotalsTest`, for an hour, with viewers who each use one grant after another to its end, at 4 s a lease. One seed:
+
+| Joins from | Longest wait | 12 viewers: receipts a grant | batches a minute | 40 viewers: receipts a grant | batches a minute |
+|---|--:|--:|--:|--:|--:|
+| No last call | 140 s | 1.00 | 2.2 | 1.00 | 2.3 |
+| Never | 118 s | 1.00 | 5.9 | 1.00 | 10.3 |
+| 103 s | 118 s | 1.00 | 3.2 | 1.00 | 4.3 |
+| 98 s | 118 s | 1.00 | 2.6 | 1.00 | 3.2 |
+| **93 s** | 118 s | 1.13 | 2.2 | 1.12 | 2.5 |
+
+The ledger is sized by batches, so the last row won. With leases of 2 s it gives 1.35 receipts a grant.

@@ -5,10 +5,10 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>hearthcast-lab</artifactId>
-  <description>The simulator, drills, checker, benchmarks and demo, and the program that holds every command.</description>
+  <description>The simulator, drills, checker and benchmarks.</description>
 
   <dependencies>
     <dependency>
@@ -32,12 +32,6 @@
       <version>2.0.20</version>
       <scope>runtime</scope>
       <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>hearthcast</groupId>
@@ -82,46 +76,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <finalName>hearthcast</finalName>
-    <resources>
-      <resource><directory>src/main/resources</directory></resource>
-      <resource>
-        <directory>${checkout}/scenarios</directory>
-        <includes><include>town-*.toml</include></includes>
-        <targetPath>hearthcast/lab/demo</targetPath>
-      </resource>
-    </resources>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- A drill sizes its load by the machine's cores, so nothing may run beside it. -->
-          <execution>
-            <id>whole-machine</id>
-            <goals><goal>test</goal></goals>
-            <configuration>
-              <groups>whole-machine</groups>
-              <forkCount>1</forkCount>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <mainClass>hearthcast.lab.cli.Main</mainClass>
-              <addClasspath>true</addClasspath>
-              <classpathPrefix>lib/</classpathPrefix>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
-      <plugin><artifactId>maven-dependency-plugin</artifactId></plugin>
-    </plugins>
-  </build>
 </project>

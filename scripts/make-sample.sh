@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Regenerates the demo's bundled sample: three video rungs and one audio rendition in fMP4. Needs ffmpeg and a JDK's jar.
 set -euo pipefail
-target=$(cd "$(dirname "$0")/.." && pwd)/lab/src/main/resources/hearthcast/lab/demo/sample.zip
+target=$(cd "$(dirname "$0")/.." && pwd)/app/src/main/resources/hearthcast/app/demo/sample.zip
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"

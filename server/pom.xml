@@ -5,10 +5,10 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>hearthcast-server</artifactId>
-  <description>Scheduler, origin, ledger and control processes, publishing and the dashboard.</description>
+  <description>Scheduler, origin, ledger and control processes, and the dashboard.</description>
 
   <dependencies>
     <dependency>

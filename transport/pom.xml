@@ -5,7 +5,7 @@
   <parent>
     <groupId>hearthcast</groupId>
     <artifactId>hearthcast-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>hearthcast-transport</artifactId>
   <description>The event loop, sockets, pacing and the path between homes.</description>
@@ -20,6 +20,18 @@
       <groupId>hearthcast</groupId>
       <artifactId>hearthcast-core</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ozone</groupId>
+      <artifactId>hdds-erasurecode</artifactId>
+      <version>2.1.0</version>
+      <!-- Its Reed-Solomon arithmetic needs only java.base. The rest of it needs Hadoop. -->
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

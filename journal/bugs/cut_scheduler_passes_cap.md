@@ -12,6 +12,6 @@
 
 **Cost.** That much is unused while a scheduler is dead, or cut from only some origins. The earlier test demanded that it be free, and now demands that once the shard is removed.
 
-**Left.** A crowd that comes during the cut is not counted, and an origin that restarts during it knows no rate.
+**Left,** until [egress was reserved](../reserving-egress.md). A crowd that comes during the cut is not counted, and an origin that restarts during it knows no rate.
 
 **Test.** `PlacementUnderCapTest.itStillDoesWhileTheShardIsCutOffFromItButNotOnceThatIsRemoved` failed before, for both kinds of cut.

@@ -14,7 +14,7 @@ Under 0.05% of a second's share is saved up, so a quiet fleet causes few calls.
 
 **Cost.** Content gets that much less under a full cap. As with placement, the charge is up to half a second late, and all three together take at most half of a share.
 
-**Left.** A model tester of the servers found that nothing is charged while a replica cannot reach the origins (`cut_control_enrols_past_cap`). Nothing was built for that. A replica cannot tell a cut from dead origins, so the choices are [those for placement](placement_passes_cap.md): half the cap unused whenever a replica is down, or no enrolment and credit while origins are. Sending the charge by way of schedulers would cover only a cut that spares them.
+**Left,** until [egress was reserved](../reserving-egress.md). A model tester of the servers found that nothing is charged while a replica cannot reach the origins (`cut_control_enrols_past_cap`). Nothing was built for that. A replica cannot tell a cut from dead origins, so the choices are [those for placement](placement_passes_cap.md): half the cap unused whenever a replica is down, or no enrolment and credit while origins are. Sending the charge by way of schedulers would cover only a cut that spares them.
 
 **Test.** `DuesTest`, written with the fix, and the script, which was a known issue.
 The test failed with an origin that ignores its dues, and with a ledger that charges none. It was blind to handshakes, which are most of the bytes: it passed with those uncounted. It now fails then too.

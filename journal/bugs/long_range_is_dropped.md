@@ -1,4 +1,4 @@
-# A long range ends in a dropped connection (open)
+# A long range ends in a dropped connection (narrowed, open)
 
 **Found by** the manual, which knew it, and shown by a model tester of players and boxes.
 
@@ -20,7 +20,11 @@
 
 A player that asks for the rest after a short range also asks after a drop, and then gets the explicit refusal. One that does not is only harmed by short ranges. So giving them to some players would gain nothing.
 
-**No fix is possible.** An answer that is whole or a refusal needs the whole range in hand before its head, which a box has neither the room nor the 7 s for, or a shorter range than was asked for.
+**Narrowed.** The gateway gave a started answer less patience than one that had not begun: 1 s if the origins were gone, and 7 s otherwise, against 45 s of redirects. So any restart of a lone origin ended ffmpeg's film.
+Waiting in silence would break the 7 s, and `100 Continue` cannot follow a head. But verified bytes can be kept back: six are, and each buys a round. A page's script gets none, since it asks again by itself and may do better on another rung.
+With the origin killed and started again 12 s later, a script got all 32 MB with no silence over 6.4 s, where it had got 0.5 MB; and ffmpeg played all 120 s, where it had stopped at 86 s and exited with 0. One run each.
+
+**No fix is possible** for an outage that lasts. An answer that is whole or a refusal needs the whole range in hand before its head, which a box has neither the room nor the 7 s for, or a shorter range than was asked for.
 HTTP/1.1 has no later place for a refusal but a trailer, which would cost the `Content-Length`.
 
-**What holds.** Every byte sent is verified, and the player can tell from `Content-Length` that the answer is cut.
+**What holds.** Every byte sent is verified, and the player can tell from `Content-Length` that the answer is cut. Asked for the rest, the gateway gives it or refuses. Two tests of long ranges in `GatewayLimitsTest` show both.

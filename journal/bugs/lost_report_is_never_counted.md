@@ -19,3 +19,7 @@ and that the JDK's client says the same of a missing route as of a closed port. 
 **Planted faults.** That test failed with a late report taken as heard, and with a repeat counted again. `aRestartedScheduler...` failed without the check of the age, and `reportsWithoutANumberAllCount` with 0 taken for a number.
 Nothing asserted the repeat after a poll; `aLostReportIsRepeatedThough...` now does, and fails without it. That `HomeDirectory` calls for it is still untested.
 A plant of the undone try, which passed the bytes on after a `ConnectException`, failed no test. It may never have been reached.
+
+**Later: a range.** "Taken as heard" made `status` state a figure that might be short. A home now tells the next scheduler those bytes once, as unconfirmed, and a restarted scheduler does the same with a repeat that it cannot judge.
+The truth lies between the count and the count plus those. The range does not close when a paused scheduler reads the report after all: taking doubt back needs a second counter, and a restart between the two would make the upper end too low.
+The new counts are fields of their own, since a 0.6.0 home would fail on a tally with a new kind of count. The expected failure asked for the bytes to be counted; its successor asks for them as unconfirmed.

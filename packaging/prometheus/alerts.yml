@@ -45,6 +45,14 @@ groups:
           summary: "The sampled homes are refused {{ $value | humanizePercentage }} of their requests."
           runbook: docs/operations.md#viewers-are-refused-or-downgraded
 
+      - alert: HearthcastHomesRefused
+        expr: max by (failing, cause) (hearthcast_homes_failed_share{port=""}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of viewers in {{ $labels.failing }} say that they are refused ({{ $labels.cause }})."
+          runbook: docs/operations.md#viewers-are-refused-or-downgraded
+
       - alert: HearthcastBoxesLost
         expr: |
           sum by (region) (hearthcast_scheduler_boxes)
@@ -133,6 +141,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} fails its health check; its /health says why."
           runbook: docs/operations.md#a-server-is-down-or-unhealthy
+
+      - alert: HearthcastServerFailsHomes
+        expr: max by (failing, cause, port) (hearthcast_homes_failed_share{port!=""}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.failing }} runs, but fails {{ $value | humanizePercentage }} of the homes that need it at {{ $labels.port }} ({{ $labels.cause }})."
+          runbook: docs/operations.md#a-server-fails-homes
+
+      - alert: HearthcastDatagramsUnsent
+        expr: sum by (instance) (rate(hearthcast_datagrams_unsent_total[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The host of {{ $labels.instance }} will not send {{ $value | humanize }} of its datagrams a second."
+          runbook: docs/operations.md#a-server-fails-homes
 
       - alert: HearthcastServerRestarting
         expr: changes(hearthcast_start_time_seconds{job="hearthcast"}[15m]) >= 3

@@ -54,10 +54,9 @@
       <type name="departuresPerDay" primitiveType="float"/>
       <type name="habit" primitiveType="float"/>
     </composite>
-    <enum name="Outcome" encodingType="uint8">
+    <enum name="Outcome" encodingType="uint8" description="Earlier releases used the missing values.">
       <validValue name="DELIVERED">1</validValue>
       <validValue name="SILENT" description="The box had answered, and has stopped.">3</validValue>
-      <validValue name="UNREADABLE" description="CORRUPT from a home before 0.5.0, which says that of every manifest with a nonce.">6</validValue>
       <validValue name="UNREACHABLE" description="The two never connected.">7</validValue>
       <validValue name="CORRUPT">8</validValue>
       <validValue name="SLOW" description="A parent that did not keep up with its children.">9</validValue>
@@ -80,6 +79,12 @@
       <validValue name="COMING">0</validValue>
       <validValue name="PLAYING">1</validValue>
       <validValue name="LEFT">2</validValue>
+    </enum>
+    <enum name="Outsiders" encodingType="uint8" description="What an asker makes of boxes of other ISPs.">
+      <validValue name="EQUALS" description="It cannot tell them from others, as before 0.7.0, so it gets as few as will do.">0</validValue>
+      <validValue name="SPARES" description="It turns to them only if its own ISP's boxes fall short.">1</validValue>
+      <validValue name="UNWANTED" description="It has boxes enough, and only looks for more of its own ISP's.">2</validValue>
+      <validValue name="NEEDED" description="Its boxes have been full. If its ISP is busier than the rest, they are drawn like any others.">3</validValue>
     </enum>
     <set name="AskFlags" encodingType="uint8">
       <choice name="urgent" description="The boxes are needed now.">0</choice>
@@ -125,6 +130,10 @@
     <field name="wallMs" id="7" type="int64"/>
   </sbe:message>
 
+  <sbe:message name="Reside" id="90" description="The operator's table puts the home's address in this region, whichever it enrolled in. It is repeated while that holds.">
+    <field name="region" id="1" type="uint8"/>
+  </sbe:message>
+
   <!-- Box and shard -->
   <sbe:message name="Join" id="42" description="Opens a term.">
     <field name="term" id="1" type="int64"/>
@@ -137,6 +146,7 @@
     <field name="cacheBytes" id="8" type="int64"/>
     <field name="candidates" id="10" type="Candidates"/>
     <field name="habits" id="11" type="Habits"/>
+    <field name="cuts" id="12" type="uint8" description="1 if it can hold shelves that are cut. Boxes before 0.7.0 leave it out."/>
   </sbe:message>
   <sbe:message name="Beat" id="43" description="The box is still there.">
     <field name="term" id="1" type="int64"/>
@@ -147,10 +157,18 @@
     <field name="loadPercent" id="6" type="uint8" description="How much of its slots has been in use in the last seconds."/>
     <field name="grants" id="7" type="uint16" description="How many it has open."/>
     <field name="roomBytes" id="8" type="int64" description="For further copies."/>
+    <field name="awayPercent" id="40" type="uint8" description="How often it has been away in the shard's busiest hour. Boxes before 0.7.0 leave it out."/>
     <group name="copies" id="9">
       <field name="segment" id="10" type="int64" description="The reel's key, on the highest track that is carried."/>
       <field name="stripe" id="11" type="int32"/>
       <field name="root" id="12" type="uint8" description="1 for a root, 254 if no origin answers it, or 253 if they do so too slowly. Any other relay gives its level plus one, or 0 before 0.5.0."/>
+    </group>
+    <group name="sent" id="30" description="What it has uploaded since its last beat, by the ISP tags of its grants. Left out before 0.7.0.">
+      <field name="tag" id="31" type="uint8"/>
+      <field name="bytes" id="32" type="uint32"/>
+    </group>
+    <group name="words" id="50" description="Which servers serve it, and which fail it. Left out before 0.7.0.">
+      <field name="word" id="51" type="int64"/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="44" description="The shard's view of a term.">
@@ -159,6 +177,7 @@
     <field name="stampUs" id="3" type="int64"/>
     <field name="digest" id="4" type="int64" description="Of the shelves that the shard has on record for the box."/>
     <field name="beatUs" id="5" type="int32" description="How often to beat. A small shard can afford to hear its boxes more often. With UNKNOWN it is 0, unless another box beats under this id."/>
+    <field name="peakS" id="6" type="int32" description="The second of the day, in UTC, at which the shard's busiest hour begins. Shards before 0.7.0 leave it out."/>
   </sbe:message>
   <sbe:message name="Stock" id="45" description="Shelves that the box holds.">
     <field name="term" id="1" type="int64"/>
@@ -178,6 +197,12 @@
     <field name="cells" id="4" type="int32"/>
     <field name="displace" id="5" type="uint8" description="Other shelves may be dropped to make room."/>
     <field name="seed" id="6" type="uint8" description="The origin may be asked."/>
+  </sbe:message>
+  <sbe:message name="Unshelve" id="120" description="Tells a box to give up cells of a shelf, to make room for better ones.">
+    <field name="term" id="1" type="int64"/>
+    <field name="stampUs" id="2" type="int64"/>
+    <field name="shelf" id="3" type="int32"/>
+    <field name="cells" id="4" type="int32"/>
   </sbe:message>
   <sbe:message name="Order" id="54" description="Tells a box to copy a run, or to relay a stripe of a channel.">
     <field name="term" id="1" type="int64"/>
@@ -205,13 +230,14 @@
   <sbe:message name="Ask" id="48" description="Asks for boxes for a pool. It is padded to the size of an answer with as many grants as it wants.">
     <field name="number" id="1" type="int64" description="Rises with every ask of a home."/>
     <field name="segment" id="2" type="int64" description="The first that is needed, on the best track that the asker could use."/>
-    <field name="chunks" id="3" type="int32" description="Those that it wants boxes for. A relay has only its stripe."/>
+    <field name="chunks" id="3" type="int32" description="Those that it wants boxes for. A relay has only its stripe. For a run, the set of slivers, or -1 for any."/>
     <field name="count" id="4" type="uint8" description="How many boxes it wants for each chunk."/>
     <field name="connected" id="5" type="uint8" description="How many it has."/>
     <field name="neededUs" id="6" type="int32"/>
     <field name="flags" id="7" type="AskFlags"/>
     <field name="lineBytesPerS" id="8" type="float" description="The most that its line has carried, or 0."/>
     <field name="candidates" id="9" type="Candidates"/>
+    <field name="outsiders" id="30" type="Outsiders" description="Homes before 0.7.0 leave it out."/>
     <group name="avoid" id="10">
       <field name="source" id="11" type="int64" description="A box, or the complement of the place that passes give an origin."/>
     </group>
@@ -226,7 +252,7 @@
     <field name="edgeAgeUs" id="4" type="int32"/>
     <field name="down" id="5" type="int64" description="Bit n is set if the region's shard n is known to be down."/>
     <field name="segment" id="6" type="int64" description="Of every grant."/>
-    <field name="lifeUs" id="7" type="int32" description="Of every grant."/>
+    <field name="lifeUs" id="7" type="int32" description="Of every grant. Its lowest 6 bits are the shard's tag for the asker's ISP, or 0."/>
     <group name="grants" id="8">
       <field name="box" id="9" type="int64"/>
       <field name="term" id="10" type="int64"/>
@@ -236,8 +262,8 @@
       <field name="key0" id="14" type="int64" description="With key1, the grant's key, encrypted under the holder's."/>
       <field name="key1" id="15" type="int64"/>
       <field name="kilobytesPerS" id="16" type="uint16"/>
-      <field name="shelved" id="17" type="uint8" description="How many rungs, from the lowest, the box is known to have."/>
-      <field name="open" id="18" type="uint8" description="The box needs no punching."/>
+      <field name="shelved" id="17" type="uint8" description="How many rungs, from the lowest, the box is known to have. Or 224 plus the number of its sliver of the rung that was asked for."/>
+      <field name="open" id="18" type="uint8" description="Bit 0: the box needs no punching. Bit 1, never for an asker that takes outsiders for equals: it is of another ISP. Bit 2, only for a holder of slivers: anyone can reach it, and some can reach no other."/>
       <field name="address" id="19" type="Endpoint"/>
       <field name="alternate" id="20" type="Endpoint"/>
     </group>
@@ -295,6 +321,7 @@
     <field name="first" id="10" type="int32"/>
     <group name="rungs" id="11" description="From the lowest.">
       <field name="segments" id="12" type="int32" description="Bit n stands for the segment n after the first."/>
+      <field name="slivers" id="13" type="int16" description="The set that it has of every segment of the run. Boxes before 0.7.0 leave it out."/>
     </group>
   </sbe:message>
 
@@ -325,7 +352,7 @@
     <field name="shard" id="2" type="int64" description="Its address in the directory, which is where the answer goes."/>
     <field name="origin" id="3" type="uint8" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
     <field name="unheralded" id="4" type="uint8" description="1 if no Herald has reached it lately. Shards of 0.4.0 leave it out, and understand none."/>
-    <field name="placementBytesPerS" id="5" type="int32" description="This origin's part of what the shard has lately sent homes. Shards of 0.5.0 leave it out."/>
+    <field name="placementBytesPerS" id="5" type="int32" description="This origin's part of what the shard has lately sent homes. It counts only if one of the two is of 0.6.0. Shards of 0.5.0 leave it out."/>
   </sbe:message>
   <sbe:message name="Capacity" id="24" description="What an origin can send.">
     <field name="stampUs" id="1" type="int64"/>
@@ -335,6 +362,27 @@
     <field name="spareBytesPerS" id="5" type="int64"/>
     <field name="shards" id="6" type="int32" description="How many it hears from."/>
     <field name="down" id="7" type="int64" description="Bit n is set if shard n of this one's region has fallen silent."/>
+    <field name="reserves" id="8" type="uint8" description="1, since it answers Reserve. Origins of 0.6.0 leave it out."/>
+  </sbe:message>
+  <sbe:message name="Reserve" id="130" description="A shard, or a replica of control or the ledger, asks an origin for room under the cap.">
+    <field name="sender" id="1" type="int64" description="A shard's address in the directory, or a replica's number below zero."/>
+    <field name="run" id="2" type="int64" description="Drawn at the sender's start."/>
+    <field name="origin" id="3" type="int64" description="As the sender knows it. The answer may come from another address."/>
+    <field name="stampUs" id="4" type="int64" description="The grant is timed from it."/>
+    <field name="token" id="5" type="int64" description="The origin's last. The loan is timed from it."/>
+    <field name="lentBytesPerS" id="6" type="int64" description="Of its floor."/>
+    <field name="wantedBytesPerS" id="7" type="int64"/>
+    <field name="heldBytesPerS" id="8" type="int64" description="The most that this origin has lately granted it."/>
+  </sbe:message>
+  <sbe:message name="Reserved" id="131" description="The origin has made room. The first four fields are the request's.">
+    <field name="run" id="1" type="int64"/>
+    <field name="origin" id="2" type="int64"/>
+    <field name="stampUs" id="3" type="int64"/>
+    <field name="lentBytesPerS" id="4" type="int64"/>
+    <field name="token" id="5" type="int64"/>
+    <field name="grantedBytesPerS" id="6" type="int64"/>
+    <field name="partBytesPerS" id="7" type="int64" description="How much of the sender's floor it answers for."/>
+    <field name="borrows" id="8" type="uint8" description="1 if it is busy, and would borrow that."/>
   </sbe:message>
   <sbe:message name="Published" id="22" description="The newest segments of live renditions. Shards pass it on to roots.">
     <group name="edges" id="1">
@@ -374,11 +422,14 @@
     <field name="leader" id="2" type="int8" description="Index of the replica to try, or -1 if unknown."/>
     <field name="retryMs" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="Recall" id="33" description="A box asks for its highest credited term. Padded to the size of the answer.">
+  <sbe:message name="AskHighestTerm" id="33" description="A box asks for its highest credited term. Padded to the size of the answer.">
     <field name="batch" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="Recalled" id="34" description="Sent after commit, so it covers every receipt settled before the Recall.">
+  <sbe:message name="HighestTerm" id="34" description="Sent after commit, so it covers every receipt settled before the AskHighestTerm.">
     <field name="batch" id="1" type="int64"/>
     <field name="term" id="2" type="int64" description="0 if the box has no credit."/>
+    <group name="earned" id="3" description="One row. The message ends before this group if the AskHighestTerm has left no room for it, or the ledger is of 0.6.0.">
+      <field name="receipts" id="4" type="int64" description="All that the box's id has been credited."/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

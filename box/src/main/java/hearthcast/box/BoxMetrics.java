@@ -4,7 +4,6 @@ import hearthcast.client.Fetched;
 import hearthcast.client.HomeHost;
 import hearthcast.client.RefusedException;
 import hearthcast.client.admin.Metrics;
-import hearthcast.common.io.DurableFiles;
 import hearthcast.core.Home;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -52,7 +51,10 @@ final class BoxMetrics {
         metrics.gauge("viewer_requests_open", "Requests that are waiting.", open::sum);
         host.directory().played().reportTo(metrics, "viewer_bytes", "viewer_fallback_handovers");
         host.directory().reportTo(metrics);
-        metrics.counter("box_disk_written_bytes", "Bytes written to its folder.", DurableFiles::writtenBytes);
+        if (DiskWear.isKnown()) {
+            metrics.counter(
+                    "box_disk_written_bytes", "Bytes written to disk, by the kernel's count.", DiskWear::writtenBytes);
+        }
         decisionGauge("p50", 0.5);
         decisionGauge("p99", 0.99);
         if (lender != null) {

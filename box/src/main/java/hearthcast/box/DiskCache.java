@@ -7,9 +7,11 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.DiskThreads;
 import hearthcast.daemon.SegmentFiles;
+import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.ReadBuffers;
@@ -276,7 +278,7 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         Segment waiting = writer.waiting(segment);
         try {
             byte[] signed = waiting != null ? waiting.manifest() : files.manifest(segment);
-            if (signed != null && verifier.verify(signed, segment) != null) {
+            if (signed != null && verifier.verify(signed, Sliver.segment(segment)) != null) {
                 return;
             }
         } catch (IOException unreadable) {
@@ -331,14 +333,19 @@ final class DiskCache implements Cache, SegmentStore, AutoCloseable {
         if (part != null) {
             return (Consumer<@Nullable Stretch> done) -> done.accept(part);
         }
-        if (writer.waiting(segment) != null || !has(segment)) {
-            return SegmentStore.super.reader(segment, first, end);
+        long key = end <= Chunks.COUNT && has(segment) ? segment : Sliver.keyOfRange(segment, first, end);
+        Segment waiting = writer.waiting(key);
+        if (!has(key) || end > Sliver.endPiece(key)) {
+            return (Consumer<@Nullable Stretch> done) -> done.accept(null);
+        } else if (waiting != null) {
+            return (Consumer<@Nullable Stretch> done) ->
+                    done.accept(Stretch.ofPart(waiting, Sliver.firstPiece(key), first, end));
         }
-        Supplier<@Nullable Stretch> cursor = files.cursor(segment, first, end, buffers);
+        Supplier<@Nullable Stretch> cursor = files.cursor(key, first, end, buffers);
         return new Reader() {
             @Override
             public void next(Consumer<@Nullable Stretch> done) {
-                readers.<Stretch>read(() -> loseIfNull(segment, cursor.get()), done);
+                readers.<Stretch>read(() -> loseIfNull(key, cursor.get()), done);
             }
 
             @Override

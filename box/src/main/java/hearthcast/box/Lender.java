@@ -20,8 +20,6 @@ import hearthcast.transport.peer.Supply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Clock;
-import java.time.ZoneId;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +46,7 @@ final class Lender implements Source {
     private final FileReceiptStore receipts;
     private final UptimeHistory history;
     private final Allowance allowance;
+    private final HostClock clock = new HostClock();
     private final DiskThreads saver;
 
     /** Apart, since the allowance waits for its one task, which a full queue would drop. */
@@ -74,7 +73,7 @@ final class Lender implements Source {
         saver = new DiskThreads("box-state", 1, 4);
         allowance = new Allowance(
                 household,
-                Clock.system(ZoneId.systemDefault()),
+                clock,
                 host.directory()::serversCalendar,
                 dataDir.resolve("usage"),
                 hasLent,
@@ -182,6 +181,7 @@ final class Lender implements Source {
                 saver.offer(cache::lookForRoom);
             }
             allowance.checkpoint();
+            saver.offer(clock::review);
         }
         if (reviews++ % REVIEWS_PER_HISTORY_SAVE == 0) {
             byte[] bytes = history.toBytes();

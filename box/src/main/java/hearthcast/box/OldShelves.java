@@ -1,6 +1,7 @@
 package hearthcast.box;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Sliver;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -28,7 +29,7 @@ final class OldShelves {
     }
 
     boolean covers(long key) {
-        return (masks.getOrDefault(shelfOf(key), 0) & 1 << SegmentKey.title(key) % TITLES) != 0;
+        return !Sliver.isKey(key) && (masks.getOrDefault(shelfOf(key), 0) & 1 << SegmentKey.title(key) % TITLES) != 0;
     }
 
     /** From now on the core counts on this stored segment. Returns whether it is an old one. */
@@ -56,7 +57,8 @@ final class OldShelves {
     /** Forgets one shelf, and returns a test for the segments that it had and that nobody has claimed. */
     LongPredicate dropOne() {
         var last = masks.pollLastEntry();
-        return key -> shelfOf(key) == last.getKey()
+        return key -> !Sliver.isKey(key)
+                && shelfOf(key) == last.getKey()
                 && (last.getValue() & 1 << SegmentKey.title(key) % TITLES) != 0
                 && !claimed.remove(key);
     }

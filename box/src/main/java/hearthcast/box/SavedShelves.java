@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -69,10 +70,10 @@ final class SavedShelves {
 
     /** The same for their runs. */
     void listRunsOf(LongStream keys) {
-        keys.forEach(key -> runs.add(key - SegmentKey.sequence(key) % Shelf.RUN));
+        keys.filter(key -> !Sliver.isKey(key)).forEach(key -> runs.add(key - SegmentKey.sequence(key) % Shelf.RUN));
     }
 
-    /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment or a lower tier. */
+    /** Takes out of each mask, and out of the runs, whatever is no longer published, or lacks a segment or its lowest tier. */
     void keepComplete(LongPredicate isStored) {
         for (Map.Entry<Integer, Integer> shelf : masks.entrySet()) {
             int complete = 0;
@@ -83,7 +84,7 @@ final class SavedShelves {
                     complete |= bit;
                     left &= ~bit;
                 } else {
-                    left &= ~Shelf.titleCells(Integer.numberOfTrailingZeros(bit) / Shelf.TIERS);
+                    left &= ~Shelf.withDependants(bit);
                 }
             }
             shelf.setValue(complete);

@@ -9,16 +9,23 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.protocol.transfer.Assembly;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.control.TestCluster;
+import hearthcast.transport.media.Dialer;
 import hearthcast.transport.media.Manifest;
+import hearthcast.transport.media.SegmentCodec;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Stretch;
+import hearthcast.transport.media.TestSegments;
 import hearthcast.transport.media.Verifier;
+import hearthcast.transport.media.VerifyingTransport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +75,22 @@ class DiskCacheTest {
         }
         assertThat(files()).isEqualTo(2 * Shelf.RUN);
         assertThat(lost).isEmpty();
+    }
+
+    @Test
+    void aTopRungSurvivesARestartWithoutTheMiddleOne() throws IOException {
+        List<Track> ladder = IntStream.of(1, 2, Track.NONE)
+                .mapToObj(lower -> new Track(2, SIZE, 4_000, Shelf.RUN, lower))
+                .toList();
+        catalog = Catalog.of(List.of(title(0).withTracks(ladder)));
+        try (DiskCache cache = open(ROOMY)) {
+            Shelf.forEachSegment(shelf(0), -1, catalog, key -> cache.put(key, segment(key, SIZE)));
+            cache.saveShelf(shelf(0), 0b111);
+        }
+        Files.delete(file(SegmentKey.of(0, 1, 5)));
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).isEqualTo(Map.of(shelf(0), 0b101));
+        }
     }
 
     @Test
@@ -359,6 +383,45 @@ class DiskCacheTest {
         open(ROOMY).close();
         open(ROOMY).close();
         assertThat(files()).isEqualTo(before);
+    }
+
+    @Test
+    void sliversOfChunksAndOfParitySurviveARestartAndAreCheckedAsTheyAreRead() throws IOException {
+        int size = 200_000;
+        catalog = Catalog.of(List.of(title(0).withTracks(List.of(new Track(1_600, size, 1_000, 1, Track.NONE)))
+                .withNonce(LATER)
+                .withParity(true)));
+        Segment whole = TestSegments.SIGNER.sign(0, LATER, TestSegments.bytes(size, 1), true);
+        Dialer sendsAll = (_, _, _, _, receiver) -> {
+            receiver.onBytes(ByteBuffer.wrap(SegmentCodec.encode(List.of(whole))));
+            return _ -> {};
+        };
+        Assembly assembly = new VerifyingTransport(sendsAll, VERIFIER).assemble(0);
+        assembly.fetch(1, TestSegments.ticket(0), 0, 32, _ -> {});
+        try (DiskCache cache = open(ROOMY)) {
+            for (int sliver : List.of(2, 11)) {
+                cache.put(Sliver.key(0, sliver), assembly.part(4 * sliver, 4 * sliver + 4));
+                cache.saveShelf(Shelf.sliver(shelf(0), sliver), 1);
+            }
+        }
+
+        try (DiskCache cache = open(ROOMY)) {
+            assertThat(cache.shelves()).containsOnlyKeys(Shelf.sliver(shelf(0), 2), Shelf.sliver(shelf(0), 11));
+            assertThat(cache.usedBytes()).isLessThan(size / 4 + 2_000);
+            assertThat(next(cache.reader(0, 9, 11)).copy().bytes())
+                    .isEqualTo(assembly.part(9, 11).content());
+            assertThat(next(cache.reader(0, 45, 48)).copy().bytes())
+                    .isEqualTo(assembly.part(45, 48).content());
+            assertThat(next(cache.reader(0, 8, 13))).isNull();
+            assertThat(read(cache, 0)).isNull();
+            assertThat(lost).isEmpty();
+
+            byte[] bytes = Files.readAllBytes(file(Sliver.key(0, 11)));
+            bytes[Manifest.BYTES] ^= 1;
+            Files.write(file(Sliver.key(0, 11)), bytes);
+            assertThat(next(cache.reader(0, 44, 48))).isNull();
+            assertThat(lost).containsExactly(Sliver.key(0, 11));
+        }
     }
 
     private boolean isListed(Manifest claim) {

@@ -4,6 +4,7 @@ import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.BadInput;
 import hearthcast.box.gateway.GatewaySettings;
@@ -17,6 +18,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Played;
 import hearthcast.client.example.SaveTrack;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.SegmentKey;
@@ -24,10 +26,10 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.auth.Receipt;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.upload.ClusterDestination;
 import hearthcast.server.control.ControlClient;
-import hearthcast.server.publish.ClusterDestination;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
 import hearthcast.server.scheduler.Neighbourhood;
 import hearthcast.server.scheduler.SchedulerClient;
 import hearthcast.server.scheduler.Wiring;
@@ -365,6 +367,36 @@ class RolesTest {
                     "both have reported",
                     () -> quiet.status(quiet.scheduler()).sum(Played.BYTES, "central") == 350_000);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aBoxCountsItsWritesAsTheKernelDoes() throws Exception {
+        assumeTrue(Files.exists(Path.of("/proc/self/io")), "this kernel does not count");
+        BoxSettings settings = new BoxSettings(
+                cluster.dir().joinFile(),
+                folder.resolve("writer"),
+                null,
+                Addresses.LOOPBACK,
+                null,
+                Addresses.toSocket(Addresses.LOOPBACK),
+                new Household(0, 1, 0, Hours.ALWAYS, Household.UNLIMITED));
+        try (BoxProcess box = BoxProcess.start(settings)) {
+            Path journal = Files.createFile(folder.resolve("writer/journal"));
+            for (int receipt = 0; receipt < 20; receipt++) {
+                DurableFiles.append(journal, new byte[100]);
+            }
+
+            double before = writtenByKernel();
+            String counted =
+                    metrics(box).replaceFirst("(?s).*\nhearthcast_box_disk_written_bytes_total (\\S+).*", "$1");
+            assertThat(Double.parseDouble(counted)).isBetween(before, writtenByKernel());
+        }
+    }
+
+    private static double writtenByKernel() throws IOException {
+        return Double.parseDouble(
+                Files.readString(Path.of("/proc/self/io")).replaceFirst("(?s).*\nwrite_bytes: (\\d+).*", "$1"));
     }
 
     @Test

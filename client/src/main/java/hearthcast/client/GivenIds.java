@@ -58,7 +58,8 @@ final class GivenIds {
                 listed.popularity(),
                 listed.announcedViewers(),
                 listed.nonce(),
-                listed.programme());
+                listed.programme(),
+                listed.parity());
     }
 
     /** The same object until the catalogue changes, which is how applications notice that. */

@@ -5,6 +5,8 @@ import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.client.health.Experience;
+import hearthcast.client.health.Lookout;
 import hearthcast.core.Home;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
@@ -95,6 +97,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private final HomeTransport transfers;
     private final Transport transport;
     private final SchedulerWatch schedulers;
+    private final Experience experience;
+    private final Lookout lookout;
     private final Set<Pending<?>> open = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Throwable stoppedBy;
@@ -124,7 +128,9 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.socket = new RoutedSocket(socket, directory);
         this.nat = new OwnNat(loop, this.socket, this.socket::ownAddresses);
         this.transfers = loop.call(() -> new HomeTransport(loop, socket, this.socket::route));
-        this.transport = new VerifyingTransport(transfers, directory.verifier());
+        this.experience = directory.played().experience();
+        this.lookout = new Lookout(experience, directory, enrolled.id());
+        this.transport = new VerifyingTransport(lookout.watching(transfers), directory.verifier());
         this.schedulers = new SchedulerWatch(loop, this::greetShards);
     }
 
@@ -138,6 +144,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
                 watchAddresses();
             }
         });
+        directory.retestWith(due -> loop.execute(() -> lookout.retest(due, this::greet, socket::route)));
         renewal = new KeyRenewal(enrolled, directory, join, dataDir, renewed -> loop.execute(() -> retireFor(renewed)));
     }
 
@@ -166,6 +173,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     public void advertise(Offer offer) {
         if (successor == null) {
             home().advertise(offer);
+            noteOffer(offer);
         }
     }
 
@@ -184,7 +192,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         return request(
                 segment,
                 deadline,
-                (requester, timeUs) -> home().request(segment, timeUs, startup, mayDowngrade, requester));
+                (requester, timeUs) ->
+                        home().request(segment, timeUs, startup, mayDowngrade, lookout.watching(requester)));
     }
 
     @Override
@@ -348,6 +357,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         if (directory.topology().regions().get(HomeId.region(id())).shards().contains(from)) {
             schedulers.onHeard();
         }
+        lookout.onDatagram(datagram, length, from);
         home().onDatagram(datagram, length, from);
     }
 
@@ -359,22 +369,43 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** Neighbours in the ring never share a process. */
     private void greetShards(int count) {
-        HomeLink link = Objects.requireNonNull(core).link;
-        List<Long> shards = link.ownRegion().shards();
+        List<Long> shards = Objects.requireNonNull(core).link.ownRegion().shards();
         for (int left = count; left > 0; left--) {
-            new Reach(link, 0).hello(shards.get(Math.floorMod(id() + greetings++, shards.size())), false);
+            greet(shards.get(Math.floorMod(id() + greetings++, shards.size())));
         }
     }
 
+    private void noteOffer(Offer offer) {
+        experience.lendsWhile(() -> offer.slots() > 0 && directory.topology().peerUpload());
+    }
+
+    private void greet(long shard) {
+        new Reach(Objects.requireNonNull(core).link, 0).hello(shard, false);
+    }
+
     private void startCore(Credentials me) {
-        LoopEnv env = new LoopEnv(loop, nat, socket::ownAddresses);
+        LoopEnv env = new LoopEnv(loop, lookout.watching(nat), socket::ownAddresses);
         Witness witness = new Witness() {
             @Override
             public void decided(long tookUs) {
                 extras.onDecision(tookUs);
             }
+
+            @Override
+            public void originOutpaced(long origin) {
+                experience.onOutpaced(origin);
+            }
+
+            @Override
+            public List<Long> words() {
+                return experience.words();
+            }
         };
-        Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, witness, extras.box());
+        Home.Box box = extras.box();
+        if (box != null) {
+            noteOffer(box.offer());
+        }
+        Home home = new Home(env, me, directory, transport, Tuning.DEFAULT, witness, box);
         core = new Core(
                 home, env, new HomeLink(env, me, directory, Tuning.DEFAULT, Witness.NONE, home.counters()), me.epoch());
         directory.reportAs(me);

@@ -5,6 +5,7 @@ import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
 import hearthcast.core.box.Postponed;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.core.link.HomeLink;
@@ -27,6 +28,7 @@ import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.HelloDecoder;
 import hearthcast.protocol.message.PunchDecoder;
+import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.SubscribeDecoder;
 import hearthcast.protocol.message.WelcomeDecoder;
@@ -101,6 +103,9 @@ public final class Home implements Node, Viewer, Source {
             return onPeerMessage(inbound, from);
         } else if (!inbound.isSealed(link.mac())) {
             return false;
+        } else if (inbound.type() == ResideDecoder.TEMPLATE_ID) {
+            link.residence().onTold(inbound.read(new ResideDecoder()).region(), link.nowUs());
+            return true;
         } else if (inbound.type() == WelcomeDecoder.TEMPLATE_ID) {
             WelcomeDecoder welcome = inbound.read(new WelcomeDecoder());
             reach.onWelcome(welcome);
@@ -223,6 +228,11 @@ public final class Home implements Node, Viewer, Source {
     /** Whether it lends nothing because another box lends under its id. Any thread may ask. */
     public boolean hasTwin() {
         return box != null && box.hasTwin();
+    }
+
+    /** The one whose shards it turns to. */
+    public Region region() {
+        return link.ownRegion();
     }
 
     public Counters<HomeCounter> counters() {

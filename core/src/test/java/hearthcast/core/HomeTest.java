@@ -16,10 +16,10 @@ import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.AskHighestTermDecoder;
 import hearthcast.protocol.message.EnvelopeEncoder;
+import hearthcast.protocol.message.HighestTermEncoder;
 import hearthcast.protocol.message.MessageHeaderEncoder;
-import hearthcast.protocol.message.RecallDecoder;
-import hearthcast.protocol.message.RecalledEncoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.SubmitEncoder;
 import hearthcast.protocol.transfer.Chunks;
@@ -77,14 +77,14 @@ class HomeTest {
     void aBoxLeavesItsTermForAHigherOneWhenTheLedgerKnowsBetter() {
         stage.shard(SHARD_A);
         long highest = termOfANewBox() + (1L << 50);
-        Stage.Datagram recall = stage.sent(RecallDecoder.TEMPLATE_ID).getLast();
+        Stage.Datagram recall = stage.sent(AskHighestTermDecoder.TEMPLATE_ID).getLast();
         ServerLink ledger = new ServerLink(stage.env(recall.to()), () -> Stage.KEYS);
-        long id = recall.read(new RecallDecoder()).batch();
+        long id = recall.read(new AskHighestTermDecoder()).batch();
         ledger.send(
                 recall.from(),
                 Stage.id(1),
                 0,
-                ledger.begin(new RecalledEncoder()).batch(id).term(highest));
+                ledger.begin(new HighestTermEncoder()).batch(id).term(highest));
         stage.runMs(15_000);
         assertThat(lease().term()).isGreaterThan(highest);
     }

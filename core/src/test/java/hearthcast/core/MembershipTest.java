@@ -11,6 +11,7 @@ import hearthcast.core.box.Offer;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Balance;
 import hearthcast.core.scheduler.BoxReport;
+import hearthcast.core.scheduler.Hearing;
 import hearthcast.core.scheduler.Months;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
@@ -18,12 +19,16 @@ import hearthcast.protocol.Tuning;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.BeatDecoder;
+import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.HelloDecoder;
 import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.message.WelcomeDecoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -45,6 +50,43 @@ class MembershipTest {
         stage.runMs(2_000);
         assertThat(report(home).lending()).isTrue();
         assertThat(report(home).shelves()).isOne();
+    }
+
+    @Test
+    void beatsCarryWhatABoxSaysOfServersToWhoeverWantsIt() {
+        Set<List<Long>> heard = new HashSet<>();
+        stage.words = List.of(7L, -1L);
+        shards.get(home).passWordsTo(new Hearing() {
+            @Override
+            public boolean wants(long address) {
+                return true;
+            }
+
+            @Override
+            public void hear(long box, long address, List<Long> words) {
+                assertThat(box).isEqualTo(BOX);
+                heard.add(words);
+            }
+        });
+        stage.lend(1, 1);
+        stage.runMs(30_000);
+
+        assertThat(heard).containsExactly(stage.words);
+    }
+
+    @Test
+    void theBeatOfAnEarlierReleaseHasNoWords() {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[256]);
+        BeatEncoder beat = new BeatEncoder().wrap(buffer, 0);
+        beat.copiesCount(1).next().segment(1);
+        BeatDecoder read = new BeatDecoder()
+                .wrap(
+                        new UnsafeBuffer(buffer, 0, beat.limit()),
+                        0,
+                        BeatEncoder.BLOCK_LENGTH,
+                        BeatEncoder.SCHEMA_VERSION);
+
+        assertThat(Hearing.wordsOf(read)).isEmpty();
     }
 
     @Test

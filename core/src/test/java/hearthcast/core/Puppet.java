@@ -18,6 +18,7 @@ import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.GreetEncoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.ReportEncoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.transfer.Chunks;
@@ -91,6 +92,7 @@ final class Puppet implements Node {
     /** Asks for as many boxes as an answer can name. */
     void ask(long segment, Consumer<AskEncoder> change) {
         AskEncoder ask = link.begin(new AskEncoder())
+                .outsiders(Outsiders.SPARES)
                 .number(++asks)
                 .segment(segment)
                 .chunks(-1)

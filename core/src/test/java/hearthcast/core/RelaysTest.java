@@ -43,7 +43,7 @@ class RelaysTest {
 
     private final Stage stage = new Stage(SHARD_A);
     private final Shard shard = stage.shard(SHARD_A);
-    private final Origin origin = stage.origin(20_000_000);
+    private Origin origin = stage.origin(20_000_000);
     private final List<MemoryCache> caches = new ArrayList<>();
     private final List<Home> viewers = new ArrayList<>();
     private final List<Ending> endings = new ArrayList<>();
@@ -441,6 +441,23 @@ class RelaysTest {
             upload.onMissing();
             upload.end(Proof.NONE);
         }
+    }
+
+    @Test
+    void aViewerWhoseRelaysHaveJustLackedTheTopRungDoesNotPromiseItUnseen() {
+        stage.transport.originLacks = segment -> SegmentKey.track(segment) == 0 && SegmentKey.sequence(segment) == 110;
+        // A cap with more to spare would stand behind the promises to so few viewers.
+        origin = stage.origin(6_000_000);
+        join(8);
+        viewers.forEach(viewer -> viewer.readAhead(12_000_000));
+        publish(8, 4_000);
+        assertThat(viewers).anyMatch(viewer -> viewer.outlook(LIVE + edge + 1) == 0);
+
+        publish(6, 4_000);
+        assertThat(viewers).noneMatch(viewer -> viewer.outlook(LIVE + edge + 1) == 0);
+
+        publish(10, 4_000);
+        assertThat(viewers).anyMatch(viewer -> viewer.outlook(LIVE + edge + 1) == 0);
     }
 
     private void assertThatRelaysCarryTheTopRung() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.Stage.Datagram;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Shelf;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
@@ -13,6 +15,7 @@ import hearthcast.protocol.Address;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.Tuning;
 import hearthcast.protocol.message.AnswerDecoder;
+import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.Outcome;
@@ -71,6 +74,29 @@ class RoutersTest {
         assertThat(ending.ends).containsExactly(possible ? "PLAYED" : "NO_CAPACITY");
         assertThat(shard.counters().get(ShardCounter.LEASES)).isEqualTo(possible ? 1 : 0);
         assertThat(stage.sent).noneMatch(datagram -> Routers.isLan(datagram.to()));
+    }
+
+    @Test
+    void aViewerThatReachesNoHolderPlaysTheTopRungThroughABoxThatDoes() {
+        stage.catalog = Stage.ladder(3 * Shelf.RUN);
+        for (int serial = 1; serial <= 8; serial++) {
+            stage.routers.add(serial <= 4 ? Router.PORT_RESTRICTED : Router.OPEN, serial);
+            MemoryCache cache = MemoryCache.full(stage.catalog);
+            int kept = serial <= 4 ? -1 : Shelf.tierCells(0);
+            cache.saved.replaceAll((_, cells) -> cells & kept);
+            stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 30), cache);
+        }
+        stage.lost = datagram -> datagram.type() == FillDecoder.TEMPLATE_ID;
+        stage.routers.add(Router.SYMMETRIC, 50);
+        Home viewer = stage.viewer(50);
+        viewer.readAhead(24_000_000);
+        stage.runMs(LEARNING_MS);
+
+        for (int sequence = 0; sequence < 3 * Shelf.RUN; sequence++) {
+            Ending ending = Ending.request(viewer, Stage.SEGMENT + sequence);
+            stage.runMs(4_000);
+            assertThat(ending.played).isIn(Stage.SEGMENT + sequence, sequence == 0 ? Stage.LOW : null);
+        }
     }
 
     @Test

@@ -9,18 +9,22 @@ import hearthcast.core.Puppet.Granted;
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Hand;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.message.FeedDecoder;
 import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.transfer.Chunks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +100,56 @@ class RunCopiesTest {
         assertThat(caches).anyMatch(cache -> cache.runs.contains(LOW + Shelf.RUN));
         stage.stop(Stage.address(1));
         watch(NEXT_RUN);
+    }
+
+    @Test
+    void aThrongsRunIsDealtOutInHandsThatArePushedOnAsTheyArrive() {
+        stage.origin(5_000_000);
+        lend(60, 0);
+        for (int viewer = 0; viewer < 60; viewer++) {
+            new Puppet(stage, homes++).list(NEXT_RUN, _ -> {});
+        }
+        stage.runMs(40_000);
+
+        List<Set<Long>> hands = caches.stream()
+                .map(cache -> cache.put.stream()
+                        .filter(segment -> SegmentKey.track(segment) == 0)
+                        .collect(Collectors.toSet()))
+                .filter(segments -> segments.size() == Shelf.RUN / Hand.COUNT)
+                .toList();
+        assertThat(hands).hasSizeGreaterThan(30);
+        assertThat(Set.copyOf(hands)).hasSize(Hand.COUNT);
+        List<Scripted> transfers = stage.transport.transfers.stream()
+                .filter(each -> SegmentKey.track(each.ticket.segment()) == 0)
+                .toList();
+        assertThat(transfers.stream()
+                        .filter(each -> each.ticket.isCentral())
+                        .mapToInt(each -> each.chunks)
+                        .sum())
+                .as("chunks from the origin")
+                .isLessThan(2 * Shelf.RUN * Chunks.COUNT);
+        assertThat(stage.sent(FeedDecoder.TEMPLATE_ID)).isNotEmpty();
+        stage.stop(Stage.ORIGIN);
+        assertThat(watch(NEXT_RUN)).isEqualTo(Shelf.RUN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60})
+    void anUpperRungThatNeverComesDoesNotHoldUpTheLowest(int viewers) {
+        stage.origin(5_000_000);
+        lend(20, 0);
+        stage.transport.script = transfer -> {
+            if (SegmentKey.track(transfer.ticket.segment()) != 0) {
+                transfer.flow();
+            }
+        };
+        IntStream.range(0, 8).forEach(_ -> new Puppet(stage, homes++).list(LOW, _ -> {}));
+        stage.runMs(20_000);
+        IntStream.range(0, viewers).forEach(_ -> new Puppet(stage, homes++).list(NEXT_RUN, _ -> {}));
+        stage.runMs(40_000);
+
+        assertThat(caches.stream().flatMap(cache -> cache.put.stream()).distinct())
+                .hasSize(2 * Shelf.RUN);
     }
 
     @Test

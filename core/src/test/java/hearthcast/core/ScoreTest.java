@@ -50,19 +50,6 @@ class ScoreTest {
     }
 
     @Test
-    void aHomeThatCannotReadANonceDoesNotLowerABoxsTrust() {
-        stage.lend(2, 2);
-        Puppet viewer = new Puppet(stage, 50);
-        Outcome corruptOf040 = Outcome.get((short) 6);
-        for (Granted granted : viewer.list(SEGMENT, _ -> {})) {
-            if (granted.grant.box() == Stage.id(1)) {
-                viewer.review(granted, corruptOf040, 0);
-            }
-        }
-        assertThat(shareOfTheFirst()).isBetween(0.42, 0.58);
-    }
-
-    @Test
     void aBoxThatSeldomStaysGetsLess() {
         UptimeHistory flapping = new UptimeHistory();
         long nowS = stage.env(SHARD_A).wallMs() / 1_000;

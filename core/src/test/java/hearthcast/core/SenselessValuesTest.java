@@ -21,6 +21,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AskEncoder;
+import hearthcast.protocol.message.AskHighestTermEncoder;
 import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.FeedEncoder;
 import hearthcast.protocol.message.GreetDecoder;
@@ -30,7 +31,6 @@ import hearthcast.protocol.message.HelloEncoder;
 import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.PunchEncoder;
-import hearthcast.protocol.message.RecallEncoder;
 import hearthcast.protocol.message.ReportEncoder;
 import hearthcast.protocol.message.StockEncoder;
 import hearthcast.protocol.message.SubmitEncoder;
@@ -221,7 +221,7 @@ class SenselessValuesTest {
                 case 7, 8 -> send(SHARD_A, new StockEncoder());
                 case 9, 10, 11, 12, 13 -> send(SHARD_A, new AskEncoder());
                 case 14 -> send(SHARD_A, new ReportEncoder());
-                case 15 -> send(LEDGER, random.nextBoolean() ? new SubmitEncoder() : new RecallEncoder());
+                case 15 -> send(LEDGER, random.nextBoolean() ? new SubmitEncoder() : new AskHighestTermEncoder());
                 case 16, 17, 18 -> greet(granted);
                 default -> answerGreeting();
             }

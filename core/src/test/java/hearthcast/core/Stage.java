@@ -11,6 +11,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.CreditLog;
 import hearthcast.core.ledger.Front;
@@ -108,6 +109,12 @@ final class Stage implements Directory {
     final ScriptedTransport transport = new ScriptedTransport(this);
     final Routers routers = new Routers();
     Predicate<Datagram> lost = _ -> false;
+
+    /** What every home says of servers. */
+    List<Long> words = List.of();
+
+    final List<Long> outpacedOrigins = new ArrayList<>();
+
     long revoked = -1;
 
     /** Those of the shards. */
@@ -143,6 +150,7 @@ final class Stage implements Directory {
     final Set<Integer> doubters = new HashSet<>();
 
     Topology topology;
+    IspTable isps = IspTable.NONE;
 
     private final Map<Long, Host> hosts = new HashMap<>();
     private final Map<Long, Source> sources = new HashMap<>();
@@ -206,6 +214,11 @@ final class Stage implements Directory {
         return catalog;
     }
 
+    @Override
+    public IspTable isps() {
+        return isps;
+    }
+
     /** Starts a shard, in place of any that had the address. */
     Shard shard(long address) {
         int place = topology.regions().getFirst().shards().indexOf(address);
@@ -241,7 +254,7 @@ final class Stage implements Directory {
         return listed;
     }
 
-    private Origin startOrigin(long address, long capBytesPerS) {
+    Origin startOrigin(long address, long capBytesPerS) {
         return start(address, env -> new Origin(env, () -> KEYS, this, new EgressLimiter(capBytesPerS, env.nowUs())));
     }
 
@@ -384,14 +397,19 @@ final class Stage implements Directory {
                 new Counters<>(HomeCounter.class));
     }
 
-    /** Has a box that has joined {@link #SHARD_A} copy this segment's run, as the first to do so. */
-    void order(int serial, long segment) {
-        long term = sent(JoinDecoder.TEMPLATE_ID).reversed().stream()
+    /** That of the box's latest join. */
+    long term(int serial) {
+        return sent(JoinDecoder.TEMPLATE_ID).reversed().stream()
                 .filter(join -> join.from == address(serial))
                 .findFirst()
                 .orElseThrow()
                 .read(new JoinDecoder())
                 .term();
+    }
+
+    /** Has a box that has joined {@link #SHARD_A} copy this segment's run, as the first to do so. */
+    void order(int serial, long segment) {
+        long term = term(serial);
         Env env = env(SHARD_A);
         ServerLink shard = new ServerLink(env, () -> KEYS);
         OrderEncoder copy = shard.begin(new OrderEncoder())
@@ -469,6 +487,16 @@ final class Stage implements Directory {
         Watcher(long id, Env env) {
             this.id = id;
             this.env = env;
+        }
+
+        @Override
+        public void originOutpaced(long origin) {
+            outpacedOrigins.add(origin);
+        }
+
+        @Override
+        public List<Long> words() {
+            return words;
         }
 
         @Override

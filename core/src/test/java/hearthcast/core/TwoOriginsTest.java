@@ -6,10 +6,11 @@ import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
-import hearthcast.core.origin.EgressLimiter;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.origin.Origin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -211,6 +212,57 @@ class TwoOriginsTest {
                 .allMatch(transfer -> transfer.address == SECOND_ORIGIN);
     }
 
+    @Test
+    void homesLeaveAnOriginThatTricklesAndSaySo() {
+        stage.transport.script = transfer -> transfer.flow(transfer.address == SECOND_ORIGIN ? 150_000 : 5_000_000);
+        playLadder(0, 3);
+
+        assertThat(playLadder(3, 20)).allMatch(ending -> ending.played >= 0 && SegmentKey.track(ending.played) == 0);
+        assertThat(stage.outpacedOrigins).containsOnly(SECOND_ORIGIN);
+    }
+
+    @Test
+    void aHomeWhoseOwnLineIsThinTriesTheOtherOnceAndBlamesNeither() {
+        stage.transport.script = transfer -> transfer.flow(150_000);
+
+        assertThat(playLadder(0, 30)).allMatch(ending -> ending.ends.equals(List.of("PLAYED")));
+        assertThat(stage.outpacedOrigins).isEmpty();
+        assertThat(stage.transport.transfers.stream()
+                        .collect(Collectors.groupingBy(
+                                transfer -> transfer.ticket.holder(),
+                                Collectors.mapping(transfer -> transfer.address, Collectors.toList())))
+                        .values())
+                .allMatch(used -> IntStream.range(1, used.size())
+                                .filter(at -> !used.get(at).equals(used.get(at - 1)))
+                                .count()
+                        <= 2);
+    }
+
+    @Test
+    void andGoesBackToOneThatTricklesOnceTheOtherIsGone() {
+        stage.transport.script = transfer -> transfer.flow(transfer.address == SECOND_ORIGIN ? 150_000 : 5_000_000);
+        playLadder(0, 8);
+        stage.transport.deadOrigins.add(ORIGIN);
+
+        assertThat(playLadder(8, 14)).allMatch(ending -> ending.ends.equals(List.of("PLAYED")));
+    }
+
+    private List<Ending> playLadder(int from, int to) {
+        if (from == 0) {
+            stage.catalog = Stage.ladder(32);
+            stage.transport.mirrors.add(SECOND_ORIGIN);
+            origins(1_000_000_000);
+        }
+        List<Ending> endings = new ArrayList<>();
+        for (int sequence = from; sequence < to; sequence++) {
+            for (Home home : homes) {
+                endings.add(Ending.request(home, Stage.SEGMENT + sequence));
+            }
+            stage.runMs(4_000);
+        }
+        return endings;
+    }
+
     private void origins(long capBytesPerS) {
         stage.origin(capBytesPerS, List.of(SECOND_ORIGIN, ORIGIN));
         startSecond(capBytesPerS);
@@ -218,8 +270,6 @@ class TwoOriginsTest {
     }
 
     private Origin startSecond(long capBytesPerS) {
-        return stage.start(
-                SECOND_ORIGIN,
-                env -> new Origin(env, () -> Stage.KEYS, stage, new EgressLimiter(capBytesPerS, env.nowUs())));
+        return stage.startOrigin(SECOND_ORIGIN, capBytesPerS);
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.daemon;
 
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.Manifest;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.collections.LongLongConsumer;
@@ -32,10 +34,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One file for each segment, at {@code TITLE/TRACK/SEQUENCE}. Every call blocks; any thread may make it. */
+/** One file for each segment, at {@code TITLE/TRACK/SEQUENCE}, and for each sliver, with {@code -NUMBER} after that. Every call blocks; any thread may make it. */
 public final class SegmentFiles {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
     private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,9}");
+    private static final Pattern SLIVER = Pattern.compile("(0|[1-9][0-9]{0,7})-([0-9]|1[0-5])");
 
     /** The JDK reads through a native buffer as large as the request, and keeps it for the thread. */
     private static final int READ_BYTES = ReadBuffers.BYTES;
@@ -101,7 +104,7 @@ public final class SegmentFiles {
         try (InputStream in = Files.newInputStream(path(key))) {
             byte[] signed = in.readNBytes(Manifest.BYTES);
             Manifest claim = Manifest.parse(signed);
-            return claim != null && claim.segment() == key ? signed : null;
+            return claim != null && claim.segment() == Sliver.segment(key) ? signed : null;
         } catch (NoSuchFileException e) {
             return null;
         }
@@ -174,14 +177,18 @@ public final class SegmentFiles {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                int sequence = number(file, Integer.MAX_VALUE);
+                Matcher sliver = SLIVER.matcher(String.valueOf(file.getFileName()));
+                int sequence = sliver.matches() ? Integer.parseInt(sliver.group(1)) : number(file, Integer.MAX_VALUE);
                 if (sequence < 0) {
                     Files.delete(file);
                 } else if (folders.size() == 3) {
                     int title = number(folders.get(1), SegmentKey.MAX_TITLES - 1);
                     int track = number(folders.get(2), SegmentKey.MAX_TRACKS - 1);
                     if (title >= 0 && track >= 0) {
-                        sizes.accept(SegmentKey.of(title, track, sequence), attributes.size());
+                        long key = SegmentKey.of(title, track, sequence);
+                        sizes.accept(
+                                sliver.matches() ? Sliver.key(key, Integer.parseInt(sliver.group(2))) : key,
+                                attributes.size());
                     }
                 }
                 return FileVisitResult.CONTINUE;
@@ -320,7 +327,7 @@ public final class SegmentFiles {
             Checksums kept = accepted.isEmpty() ? null : Checksums.read(path(key));
             Manifest vouched = kept != null && kept.vouchFor(accepted, signed) ? Manifest.parse(signed) : null;
             if (vouched == null || vouched.segment() != key || !verifier.takesEditionOf(vouched)) {
-                return verifier.verify(signed, key);
+                return verifier.verify(signed, Sliver.segment(key));
             }
             checksums = kept;
             return vouched;
@@ -334,7 +341,7 @@ public final class SegmentFiles {
             }
             int length = known.offset(until) - from;
             byte[] bytes = arrays.apply(length);
-            in.skipNBytes(from);
+            in.skipNBytes(from - known.offset(Sliver.firstPiece(key)));
             for (int at = 0; at < length; at += READ_BYTES) {
                 int wanted = Math.min(READ_BYTES, length - at);
                 // The array may still hold these very bytes from an earlier read.

@@ -21,6 +21,11 @@ public interface Env {
     /** Sends from another port of this host, which shows whether the receiver's router lets strangers in. */
     default void sendAside(long address, DirectBuffer datagram, int length) {}
 
+    /** Whether a server's datagrams to homes keep having to wait for room under the cap, so that it should shed work. */
+    default boolean isBackedUp() {
+        return false;
+    }
+
     /** The socket's own IPv4 address, private or public, and its global IPv6 address, where it has them. */
     default List<Long> ownAddresses() {
         return List.of();

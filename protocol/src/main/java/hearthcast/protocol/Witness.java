@@ -3,6 +3,7 @@ package hearthcast.protocol;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.Verdict;
+import java.util.List;
 
 /** Told what one home sends and gets back, as it happens. Records and metrics hang on it; it changes nothing. */
 public interface Witness {
@@ -34,6 +35,14 @@ public interface Witness {
 
     /** The viewer stopped asking for a player's segment or run, and no scheduler had granted or refused it. */
     default void undecided() {}
+
+    /** This origin had room and yet sent slowly, and another has just sent far faster. */
+    default void originOutpaced(long origin) {}
+
+    /** What it makes of the servers, packed, for a beat to carry. The core does not read it. */
+    default List<Long> words() {
+        return List.of();
+    }
 
     default void copyStored(long segment, int bytes) {}
 

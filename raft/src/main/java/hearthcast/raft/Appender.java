@@ -93,7 +93,10 @@ final class Appender extends LogAppenderBase {
         return CallId.getComparator();
     }
 
-    /** A large batch on a slow link or a busy machine can take longer than an election timeout, so beats go beside it. */
+    /**
+     * A large batch on a slow link or a busy machine can take longer than an election timeout, so beats go beside it.
+     * They also tell a follower whose disk is slow from one that has gone.
+     */
     private void beat() {
         while (isRunning()) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MS));
@@ -101,13 +104,16 @@ final class Appender extends LogAppenderBase {
                 AppendEntriesRequestProto empty = getLeaderState()
                         .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
                 long askedNs = System.nanoTime();
-                if (pulse.append(empty).getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                if (pulse.beat(empty).getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
                     getFollower().updateLastRpcResponseTime();
                     session.onFollowerHeard();
                     session.onAnswer(askedNs);
                 }
             } catch (IOException | RuntimeException e) {
                 LOG.trace("{}: {}", this, e.toString());
+                if (pulse.isBroken()) {
+                    log.hangUp();
+                }
             }
         }
     }
@@ -141,7 +147,7 @@ final class Appender extends LogAppenderBase {
         AppendEntriesRequestProto request = getLeaderState()
                 .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
         getFollower().updateLastRpcSendTime(entries.isEmpty());
-        AppendEntriesReplyProto reply = log.append(request);
+        AppendEntriesReplyProto reply = log.store(request);
         getFollower().updateLastRpcResponseTime();
         switch (reply.getResult()) {
             case SUCCESS -> onAppended(next, entries.size());

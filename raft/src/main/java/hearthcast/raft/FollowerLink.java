@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's connection to a follower, dialled again whenever it breaks. One thread calls; any may close it. */
 final class FollowerLink implements AutoCloseable {
+    /** Twice what makes a leader unhealthy. Without any limit, one connection that a firewall has forgotten would never be replaced. */
+    private static final int STORE_TIMEOUT_MS = 2 * (int) Stall.COMMITTING.toMillis();
+
     private final OtherReplicas peers;
     private final int follower;
     private volatile Socket socket = new Socket();
@@ -21,8 +24,28 @@ final class FollowerLink implements AutoCloseable {
         this.follower = follower;
     }
 
-    AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    /** Waits for the follower's disk, which may take longer than a peer may be silent. Call {@link #hangUp} once it is. */
+    AppendEntriesReplyProto store(AppendEntriesRequestProto request) throws IOException {
+        return append(request, STORE_TIMEOUT_MS);
+    }
+
+    AppendEntriesReplyProto beat(AppendEntriesRequestProto empty) throws IOException {
+        return append(empty, ReplicaConnection.TIMEOUT_MS);
+    }
+
+    /** Whether the last call ended with its connection, as on silence. */
+    boolean isBroken() {
+        return socket.isClosed();
+    }
+
+    /** Ends the call in progress. The next dials again. */
+    void hangUp() {
+        ReplicaConnection.closeQuietly(socket);
+    }
+
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, int timeoutMs) throws IOException {
         ReplicaConnection open = connect();
+        socket.setSoTimeout(timeoutMs);
         open.send(Kind.APPEND, request);
         return AppendEntriesReplyProto.parseFrom(open.receiveReply().body());
     }
@@ -41,7 +64,7 @@ final class FollowerLink implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        ReplicaConnection.closeQuietly(socket);
+        hangUp();
     }
 
     private ReplicaConnection connect() throws IOException {

@@ -45,6 +45,10 @@ final class Inquiry implements AutoCloseable {
         return rejoin.floor();
     }
 
+    synchronized boolean isLost() {
+        return rejoin.isLost();
+    }
+
     synchronized Waiver waiver() {
         return rejoin.waiver();
     }

@@ -3,6 +3,7 @@ package hearthcast.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.common.io.Listening;
 import hearthcast.raft.ReplicaConnection.Frame;
 import hearthcast.raft.ReplicaConnection.Kind;
 import java.io.IOException;
@@ -45,7 +46,7 @@ final class PeerServer implements AutoCloseable {
         listener = new ServerSocket();
         try {
             listener.setReuseAddress(true);
-            listener.bind(config.listen());
+            listener.bind(Listening.only(config.listen()));
         } catch (IOException e) {
             listener.close();
             throw new BadInput(config.name() + " cannot listen on " + config.listen() + ": " + e.getMessage(), e);

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -71,8 +72,10 @@ final class RatisSession {
     /** A beat in a new term waits for the disk, and more must not pile up behind it. */
     private final ReentrantLock beats = new ReentrantLock();
 
+    private final AtomicInteger electionEnders = new AtomicInteger();
     private final LogHold hold = new LogHold();
-    private final Stall stall = new Stall();
+    private final Stall stall = new Stall(Stall.STORING);
+    private final Stall commits = new Stall(Stall.COMMITTING);
     private final Map<Integer, Long> storedAtFollowers = new ConcurrentHashMap<>();
     private volatile long mayStandAtNs = System.nanoTime();
     private volatile long stoodNs = System.nanoTime();
@@ -130,6 +133,7 @@ final class RatisSession {
     void start() throws IOException {
         try {
             server.start();
+            LogEviction.installIn(division.getRaftLog());
             started = true;
             stoodNs = System.nanoTime();
         } catch (RuntimeException e) {
@@ -160,6 +164,10 @@ final class RatisSession {
                 storedIndex(),
                 info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : leadersCommitIndex,
                 System.nanoTime());
+        commits.look(
+                applied().getIndex(),
+                info.isLeader() ? division.getRaftLog().getNextIndex() - 1 : -1,
+                System.nanoTime());
         if (!info.isLeader()) {
             onFollowerHeard();
             storedAtFollowers.clear();
@@ -182,6 +190,11 @@ final class RatisSession {
     /** Whether its disk hangs, or entries do not reach it though beats do. */
     boolean isStalled() {
         return stall.isOverLimit();
+    }
+
+    /** Whether it leads and has entries to commit, and none does, as when both followers are too slow. */
+    boolean commitsNothing() {
+        return commits.isOverLimit();
     }
 
     /** A leader commits nothing that it has not stored. If the others' disks are no faster, an election would not help. */
@@ -316,12 +329,16 @@ final class RatisSession {
             throw new IOException("standing aside");
         }
         checkFloor(request);
+        if (electionEnders.get() > 0) {
+            throw new IOException("an earlier election may not have ended");
+        }
         DurableFiles.sync(dir.segments());
     }
 
     RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
         checkFloor(request);
-        RequestVoteReplyProto reply = alone(peerCalls, () -> server.requestVote(request));
+        PeerCall<RequestVoteReplyProto> vote = () -> server.requestVote(request);
+        RequestVoteReplyProto reply = alone(peerCalls, request.getPreVote() ? vote : () -> mayEndElection(vote));
         DurableFiles.sync(dir.segments());
         return reply;
     }
@@ -337,10 +354,10 @@ final class RatisSession {
         if (!request.hasPreviousLog()
                 && request.getEntriesCount()
                         == 0) { // A beat acknowledges nothing, and must not wait behind the append that it covers for.
-            return alone(beats, () -> server.appendEntries(request));
+            return alone(beats, () -> mayEndElection(() -> server.appendEntries(request)));
         }
         return alone(peerCalls, () -> {
-            AppendEntriesReplyProto reply = server.appendEntries(request);
+            AppendEntriesReplyProto reply = mayEndElection(() -> server.appendEntries(request));
             // Ratis acknowledges a resent entry that it has in memory, even if writing it failed or has not finished.
             // After a truncation that failed, the flush index is too high as well.
             if (diskFault.get() != null
@@ -418,6 +435,19 @@ final class RatisSession {
     private void checkFloor(RequestVoteRequestProto request) throws IOException {
         if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(floor) < 0) {
             throw new IOException("the candidate's log ends before " + floor);
+        }
+    }
+
+    /**
+     * Ratis 3.3.0 raises its term under the wrong lock (RATIS-2761), so an election that a peer's call has ended may yet do so. That
+     * call waits for it. A later election must win no vote meanwhile, or it could lead in a term that it never stood in.
+     */
+    private <T> T mayEndElection(PeerCall<T> call) throws IOException {
+        electionEnders.incrementAndGet();
+        try {
+            return call.run();
+        } finally {
+            electionEnders.decrementAndGet();
         }
     }
 

@@ -52,8 +52,9 @@ final class RecoveryOrder {
         while (Files.exists(given)) {
             if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
                 Files.move(given, dir.resolve(OFFERED), ATOMIC_MOVE);
-                throw new BadInput("the replica in " + dir
-                        + " must be running and reach one other replica, and one of the two must have data");
+                throw new BadInput(
+                        "the replica in " + dir
+                                + " must be running and reach one other replica, and one of the two must have data, which a folder as `init` made it has not");
             }
             Thread.sleep(50);
         }

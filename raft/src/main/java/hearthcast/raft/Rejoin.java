@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * from chasing a busy leader, and lowers it when a peer drops a tail that was never committed. The argument holds while
  * only one replica at a time has lost data. Where two know that they have, only the operator can let them go on.
  *
+ * <p>The folder that founded a replica can be put back after a loss. In a group that has run, such an {@link Standing#isUnused unused}
+ * one counts as lost. One that has merely started late loses nothing by that, since the first leader had the other's vote.
+ *
  * <p>A process that starts over after a fault of its disk still knows what it has {@link Promised}. That stands in for one peer.
  *
  * <p>The operator's word moves the term far ahead, past any that only the lost disks saw. Since terms travel with every vote, it
@@ -48,6 +51,7 @@ final class Rejoin {
     private @Nullable TermIndex remembered;
     private long term;
     private boolean waived;
+    private boolean hasGroupRun;
 
     Rejoin(List<Integer> peers, Standing own) {
         this.own = own;
@@ -64,10 +68,19 @@ final class Rejoin {
 
     /** Takes the answers of those peers that could be reached just now. */
     void onAnswers(Map<Integer, Standing> answers) {
-        latest = answers;
+        // Once there is a floor the replica takes part, and the group's first entries may be of its own making.
+        if (!hasGroupRun
+                && floor().isEmpty()
+                && Stream.concat(Stream.of(own), answers.values().stream()).anyMatch(Standing::showsUse)) {
+            hasGroupRun = true;
+            own = judged(own);
+            lowest.clear();
+        }
+        latest = answers.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, answer -> judged(answer.getValue())));
         peersWait = 0;
-        heard.putAll(answers);
-        answers.forEach((peer, standing) -> {
+        heard.putAll(latest);
+        latest.forEach((peer, standing) -> {
             term = Math.max(term, standing.term());
             // Places in two histories cannot be compared, and a majority does not show which is the later.
             boolean isComparable = lineages(Stream.of(own, standing)).size() < 2;
@@ -77,9 +90,18 @@ final class Rejoin {
         });
     }
 
+    private Standing judged(Standing standing) {
+        return hasGroupRun && standing.isUnused() ? standing.asLost() : standing;
+    }
+
+    /** Whether this replica has lost data, which its own disk may not show. Settled once there is a floor. */
+    boolean isLost() {
+        return own.lost();
+    }
+
     /** Makes do with the latest answers, at the operator's word. Returns false if they leave nothing to go on with. */
     boolean waive() {
-        if (latest.isEmpty() || !isAnyDataAtHand()) {
+        if (latest.isEmpty() || !(isAnyDataAtHand() || areAllLogsGone())) {
             return false;
         }
         makeDo((term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY);
@@ -87,10 +109,15 @@ final class Rejoin {
         return true;
     }
 
-    /** Two empty replicas would otherwise outvote the one that has everything, once that answers. */
+    /** Two empty or blank replicas would otherwise outvote the one that has everything, once that answers. */
     private boolean isAnyDataAtHand() {
         return Stream.concat(Stream.of(own), latest.values().stream())
-                .anyMatch(standing -> standing.hasSnapshot() || standing.share() != 0);
+                .anyMatch(standing -> standing.hasEntries() || standing.share() != 0);
+    }
+
+    /** Nobody is then left to outvote, and control can take its state back from the other servers. */
+    private boolean areAllLogsGone() {
+        return latest.size() == peers.size() && own.hasSnapshot() && own.showsUse();
     }
 
     Waiver waiver() {

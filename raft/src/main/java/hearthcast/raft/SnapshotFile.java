@@ -36,7 +36,7 @@ final class SnapshotFile {
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     /** Every log carries on from a snapshot, the first from this one. Ratis reads term 0 as "no entry". */
-    private static final TermIndex GENESIS = TermIndex.valueOf(1, 0);
+    static final TermIndex GENESIS = TermIndex.valueOf(1, 0);
 
     private static final int BUFFER_BYTES = 1 << 18;
 

@@ -27,6 +27,25 @@ record Standing(long term, TermIndex last, long snapshotIndex, int lineage, bool
         return snapshotIndex >= 0;
     }
 
+    /** Whether it holds more than founded the group. A first snapshot alone may be the blank one that {@code init} made. */
+    boolean hasEntries() {
+        return last.getIndex() > SnapshotFile.GENESIS.getIndex();
+    }
+
+    /** Whether it is just as {@code init} made it: not restored, and with neither an entry nor a vote. */
+    boolean isUnused() {
+        return hasSnapshot() && share == 0 && !hasEntries() && term <= SnapshotFile.GENESIS.getTerm();
+    }
+
+    /** Whether it shows that the group has had a leader, as far as a damaged disk still can. */
+    boolean showsUse() {
+        return hasEntries() || (lost && term > SnapshotFile.GENESIS.getTerm());
+    }
+
+    Standing asLost() {
+        return new Standing(term, last, snapshotIndex, lineage, true, share);
+    }
+
     byte[] toBytes() {
         return ByteBuffer.allocate(BYTES)
                 .putLong(term)

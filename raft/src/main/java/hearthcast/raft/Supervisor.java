@@ -145,8 +145,12 @@ final class Supervisor {
                 : obstacle.isEmpty() ? "applying the log" : obstacle;
         if (state != State.CATCHING_UP && current.isStalled()) {
             state = State.WAITING;
-            detail = "it has stored no entry for over " + Stall.LIMIT.toSeconds() + " s; check the disk under "
+            detail = "it has stored no entry for over " + Stall.STORING.toSeconds() + " s; check the disk under "
                     + dir.root() + " and the link to the leader";
+        } else if (state == State.LEADER && current.commitsNothing()) {
+            state = State.WAITING;
+            detail = "it leads, but has committed nothing for over " + Stall.COMMITTING.toSeconds()
+                    + " s; check the disks of all three replicas, and the links between them";
         }
         return new Health(
                 state,
@@ -202,6 +206,12 @@ final class Supervisor {
             OptionalInt source = OptionalInt.empty();
             while (true) {
                 Optional<TermIndex> floor = asking.floor();
+                // Before it takes a later term, after which nothing else would show the loss.
+                if (own.isUnused() && !own.lost() && asking.isLost()) {
+                    LOG.warn("{}: {} is as it was founded; refilling it from the others", config.name(), dir.root());
+                    dir.markLost();
+                    own = inspect();
+                }
                 if (floor.isPresent() && !own.hasSnapshot()) {
                     source = asking.snapshotSource();
                 }

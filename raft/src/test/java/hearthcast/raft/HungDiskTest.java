@@ -44,7 +44,7 @@ class HungDiskTest {
 
     @Test
     void neitherASlowDiskNorAPauseIsAStall() {
-        Stall stall = new Stall();
+        Stall stall = new Stall(Stall.STORING);
         long stepNs = Duration.ofMillis(100).toNanos();
         for (int step = 0; step < 300; step++) {
             stall.look(step / 30, 1_000, step * stepNs);

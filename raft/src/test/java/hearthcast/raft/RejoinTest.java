@@ -10,7 +10,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class RejoinTest {
-    private final Rejoin whole = new Rejoin(List.of(1, 2), sound(1, 1, 0));
+    private final Rejoin whole = new Rejoin(List.of(1, 2), sound(2, 2, 1));
     private final Rejoin wiped = new Rejoin(List.of(1, 2), lost());
 
     @Test
@@ -88,6 +88,46 @@ class RejoinTest {
         wiped.onAnswers(Map.of(1, lost(), 2, sound(3, 3, 80)));
         assertThat(wiped.waive()).isTrue();
         assertThat(wiped.floor()).contains(TermIndex.valueOf(3, 80));
+    }
+
+    @Test
+    void blankPeerThatWasHeardBeforeTheGroupWasSeenToHaveRunIsNoWitness() {
+        wiped.onAnswers(Map.of(1, sound(1, 1, 0)));
+
+        wiped.onAnswers(Map.of(2, sound(3, 3, 80)));
+
+        assertThat(wiped.floor()).isEmpty();
+    }
+
+    @Test
+    void twoBlankFoldersFoundNoGroupBesideADamagedDiskThatHasVoted() {
+        Rejoin blank = new Rejoin(List.of(1, 2), sound(1, 1, 0));
+
+        blank.onAnswers(Map.of(1, sound(1, 1, 0), 2, new Standing(4, Standing.NOTHING, -1, 0, true, 0)));
+
+        assertThat(blank.floor()).isEmpty();
+        assertThat(blank.waive()).isFalse();
+        assertThat(blank.obstacle("recover")).contains("restore a backup").doesNotContain("`recover`");
+    }
+
+    @Test
+    void replicaThatStartsLateInANewGroupNeedsNobody() {
+        Rejoin late = new Rejoin(List.of(1, 2), sound(1, 1, 0));
+        // The first is asked just before it votes for the second.
+        late.onAnswers(Map.of(1, sound(1, 1, 0), 2, sound(2, 2, 1)));
+
+        late.onAnswers(Map.of(1, sound(2, 1, 0), 2, sound(2, 2, 1)));
+
+        assertThat(late.floor()).contains(TermIndex.valueOf(2, 1));
+    }
+
+    @Test
+    void floorOfANewGroupOutlastsItsFirstEntries() {
+        wiped.onAnswers(Map.of(1, sound(1, 1, 0), 2, sound(1, 1, 0)));
+
+        wiped.onAnswers(Map.of(1, sound(1, 1, 0), 2, sound(2, 2, 1)));
+
+        assertThat(wiped.floor()).contains(TermIndex.valueOf(1, 0));
     }
 
     @Test

@@ -7,6 +7,7 @@ import hearthcast.box.HeapKeeper;
 import hearthcast.box.Hours;
 import hearthcast.box.Household;
 import hearthcast.box.gateway.GatewaySettings;
+import hearthcast.box.gateway.RunQueue;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.cli.Signals;
@@ -79,6 +80,16 @@ public final class BoxCommand implements Callable<Integer> {
     List<String> gatewayHosts = new ArrayList<>();
 
     /**
+     * Lets players outside the home's own network play. Off, since they need no credentials. List a VPN, or a part of the home
+     * that has other public addresses. It adds a function, and no gain was measured. See journal/listeners.md.
+     */
+    @Option(
+            names = "--gateway-network",
+            paramLabel = "CIDR",
+            description = "Lets players in this network play, besides the home's, as 100.64.0.0/10. Repeatable.")
+    List<String> gatewayNetworks = new ArrayList<>();
+
+    /**
      * Lets the dashboard and Prometheus watch this box. Off, since it opens a port with no password. Turn it on for
      * boxes that you run yourself. It adds a function, and no gain was measured. See journal/switches.md.
      */
@@ -141,6 +152,7 @@ public final class BoxCommand implements Callable<Integer> {
                 hours == null ? Hours.ALWAYS : Options.parse("--hours", hours, Hours::parse),
                 monthlyGb == null ? Household.UNLIMITED : bytes("--monthly-gb", monthlyGb));
         HeapKeeper.start();
+        RunQueue.follow();
         BoxProcess box = BoxProcess.start(new BoxSettings(
                 join,
                 data,
@@ -160,7 +172,12 @@ public final class BoxCommand implements Callable<Integer> {
         List<String> hosts = new ArrayList<>(gatewayHosts);
         InetSocketAddress address = Options.address("--gateway", gateway);
         hosts.add(gateway);
-        return new GatewaySettings(address, gatewayOrigins, hosts);
+        return new GatewaySettings(
+                address,
+                gatewayOrigins,
+                hosts,
+                gatewayNetworks,
+                Runtime.getRuntime().maxMemory());
     }
 
     private static @Nullable InetSocketAddress socket(String option, @Nullable String address) {

@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import hearthcast.BadInput;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -10,10 +11,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps web pages out, unless the operator has listed them. A page has four ways in: a script's request, which names
+ * Keeps strangers and web pages out, unless the operator has listed them. A page has four ways in: a script's request, which names
  * its origin; a media element's, which does not; a frame; and a name of its own that it points at the gateway's address.
  */
-record Admission(List<String> origins, List<String> hosts) {
+record Admission(List<String> origins, List<String> hosts, HomeNetwork home) {
     private static final String AUTHORITY = "([a-z0-9._-]+|\\[[0-9a-f:.]+])(?::([0-9]{1,5}))?";
     private static final Pattern HOST = Pattern.compile(AUTHORITY);
     private static final Pattern ORIGIN = Pattern.compile("([a-z][a-z0-9+.-]*)://" + AUTHORITY + "/?");
@@ -45,6 +46,11 @@ record Admission(List<String> origins, List<String> hosts) {
     /** Sets the headers that tell a browser what its page may do. Returns why the request is refused, if it is. */
     @Nullable
     String check(Request request, HttpHeaders reply) {
+        // Without a link-local address's zone.
+        if (!home.contains(InetAddress.ofLiteral(request.address().split("%", 2)[0]))) {
+            reply.set("Connection", "close");
+            return "this gateway serves only its home's network; list another with --gateway-network";
+        }
         reply.set("Vary", "Origin, Referer").set("Cross-Origin-Resource-Policy", "same-origin");
         reply.set("Content-Security-Policy", ("frame-ancestors 'self' " + String.join(" ", origins)).strip());
         String host = request.header("Host");

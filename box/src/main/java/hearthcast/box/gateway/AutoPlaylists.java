@@ -1,7 +1,7 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.Uris;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -89,32 +90,43 @@ final class AutoPlaylists {
      * the player would fail on.
      */
     static Document media(Document published, String path, Rungs rungs, Player player) {
-        if (!rungs.mayBeFollowed(path, player)) {
-            return published;
+        return rungs.mayBeFollowed(path, player) ? published.edited(() -> new Renaming(player)) : published;
+    }
+
+    /** One pass over a media playlist. */
+    private static final class Renaming implements UnaryOperator<String> {
+        private final Player player;
+        private boolean isRange;
+        private boolean isMp4;
+        private boolean isEncrypted;
+
+        Renaming(Player player) {
+            this.player = player;
         }
-        StringBuilder text = new StringBuilder();
-        boolean isRange = false;
-        boolean isMp4 = false;
-        boolean isEncrypted = false;
-        for (PlaylistLine line : PlaylistLine.split(published.text())) {
-            switch (line.tag()) {
-                case "EXT-X-BYTERANGE" -> isRange = true;
-                case "EXT-X-MAP" -> isMp4 = true;
-                case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
-                default -> {}
+
+        @Override
+        public String apply(String lines) {
+            StringBuilder text = new StringBuilder();
+            for (PlaylistLine line : PlaylistLine.split(lines)) {
+                switch (line.tag()) {
+                    case "EXT-X-BYTERANGE" -> isRange = true;
+                    case "EXT-X-MAP" -> isMp4 = true;
+                    case "EXT-X-KEY" -> isEncrypted = !"NONE".equals(line.attribute("METHOD"));
+                    default -> {}
+                }
+                String uri = Objects.requireNonNullElse(line.uri(), "");
+                boolean isOurs = Uris.isPlainRelative(uri) && player.takesMixedRungs(isMp4);
+                if (isOurs && line.tag().equals("EXT-X-MAP")) {
+                    text.append(line.withUri(Uris.withQuery(uri, OWN_MAP)).text());
+                } else {
+                    boolean canBeSent = line.isUri() && !isRange && !(isMp4 && isEncrypted);
+                    text.append(isOurs && canBeSent ? automatic(uri) : line.text());
+                }
+                text.append('\n');
+                isRange &= !line.isUri();
             }
-            String uri = Objects.requireNonNullElse(line.uri(), "");
-            boolean isOurs = Uris.isPlainRelative(uri) && player.takesMixedRungs(isMp4);
-            if (isOurs && line.tag().equals("EXT-X-MAP")) {
-                text.append(line.withUri(Uris.withQuery(uri, OWN_MAP)).text());
-            } else {
-                boolean canBeSent = line.isUri() && !isRange && !(isMp4 && isEncrypted);
-                text.append(isOurs && canBeSent ? automatic(uri) : line.text());
-            }
-            text.append('\n');
-            isRange &= !line.isUri();
+            return text.toString();
         }
-        return Document.of(text.toString());
     }
 
     private static String justAbove(PlaylistLine variant) {

@@ -2,7 +2,7 @@ package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.client.Fetched;
-import hearthcast.client.hls.Piece;
+import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.Title;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -61,14 +61,15 @@ final class AutoStreams {
                 memory.take(key, piece.length(), request.patience().left())) {
             boolean hasChoice =
                     top.pieces().size() == 1 && piece.edition() == Piece.OWN && known.isSeamlessTop(piece.track());
+            Rungs near = hasChoice ? titles.pages().withRungsOf(key, known, request.patience()) : known;
             Fetched best = hasChoice
-                    ? top.playback().fetchBest(known.title(), piece, segment -> isListed(known, segment), request, room)
+                    ? top.playback().fetchBest(known.title(), piece, segment -> isListed(near, segment), request, room)
                     : null;
-            Rungs rungs = known;
+            Rungs rungs = near;
             String lower = null;
             if (best != null && best.segment() != key) {
                 // One rung's live segment may be listed an index later than another's.
-                rungs = known.nameOf(best.segment()) != null ? known : newest(known.title(), request);
+                rungs = near.nameOf(best.segment()) != null ? near : newest(known.title(), request);
                 lower = rungs.isSeamlessTop(piece.track()) ? rungs.nameOf(best.segment()) : null;
                 best = lower == null ? null : best;
             }
@@ -76,7 +77,7 @@ final class AutoStreams {
                     ? top.pieces()
                     : Objects.requireNonNull(rungs.index().files().get(lower));
             List<Piece> map = titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
-                    ? initialization(rungs, pieces.getFirst().track(), lower == null ? name : lower)
+                    ? initialization(rungs, pieces.getFirst().track(), lower == null ? name : lower, request)
                     : List.of();
             if (map == null) {
                 return new Found.Nothing("this segment has left the live window");
@@ -92,8 +93,10 @@ final class AutoStreams {
         }
     }
 
-    private @Nullable List<Piece> initialization(Rungs now, int track, String name) {
-        List<Piece> map = now.initialization(track, name);
+    private @Nullable List<Piece> initialization(Rungs now, int track, String name, Request request)
+            throws Unavailable, InterruptedException {
+        List<Piece> paged = titles.pages().initialization(now, track, name, request.patience());
+        List<Piece> map = paged != null ? paged : now.initialization(track, name);
         Rungs before = map == null ? titles.open(now.title()).mixture().shownBefore() : null;
         return before != null && before.lists(name) ? before.initialization(track, name) : map;
     }
@@ -101,7 +104,8 @@ final class AutoStreams {
     /** One rung's encoder may have stopped. The player's reloads may have brought a newer index since it asked. */
     private boolean isListed(Rungs known, long segment) {
         Contents now = titles.open(known.title()).knownIndex();
-        return (now == null ? known : new Rungs(known.title(), now.index())).nameOf(segment) != null;
+        return known.nameOf(segment) != null
+                || (now != null && new Rungs(known.title(), now.index()).nameOf(segment) != null);
     }
 
     private Rungs rungs(Title title, Request request) throws Unavailable, InterruptedException {

@@ -1,9 +1,9 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Contents {
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,18})(?:@([0-9]{1,18}))?");
 
     /** @param end of its range, or 0 if it is a whole file */
-    private record Listed(String file, boolean isGap, long end) {}
+    record Listed(String file, boolean isGap, long end) {}
 
     private final TitleIndex index;
     private final long heapBytes;
@@ -34,6 +35,7 @@ final class Contents {
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
     private final Map<Integer, long[]> byTrack = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
+    private final Map<String, Document> sequels = new ConcurrentHashMap<>();
     private final Map<String, Map<String, Long>> unread = new ConcurrentHashMap<>();
 
     /** From {@link TitleIndex#toFields}. */
@@ -60,9 +62,11 @@ final class Contents {
     long newest(long segment, int listedBy) {
         return newest.computeIfAbsent(
                 SegmentKey.rendition(segment),
-                rendition -> index.files().values().stream()
-                        .flatMap(List::stream)
-                        .mapToLong(piece -> piece.key(listedBy))
+                rendition -> LongStream.concat(
+                                index.pages().newest(rendition),
+                                index.files().values().stream()
+                                        .flatMap(List::stream)
+                                        .mapToLong(piece -> piece.key(listedBy)))
                         .filter(key -> SegmentKey.rendition(key) == rendition)
                         .max()
                         .orElse(segment));
@@ -93,10 +97,15 @@ final class Contents {
     }
 
     private List<Listed> listedIn(String path) {
+        return listedIn(path, index.playlists().getOrDefault(path, ""));
+    }
+
+    /** @param text some or all of that playlist's segments */
+    static List<Listed> listedIn(String path, String text) {
         List<Listed> files = new ArrayList<>();
         boolean isGap = false;
         long end = 0;
-        for (PlaylistLine line : PlaylistLine.split(index.playlists().getOrDefault(path, ""))) {
+        for (PlaylistLine line : PlaylistLine.split(text)) {
             String file = line.isUri() ? Rungs.resolve(path, line.text()) : "";
             if (!file.isEmpty()) {
                 files.add(new Listed(file, isGap, end));
@@ -153,5 +162,26 @@ final class Contents {
     Document document(String path) {
         String text = index.playlists().get(path);
         return text == null ? null : documents.computeIfAbsent(path, _ -> Document.of(text));
+    }
+
+    /** The id of this manifest's start, or for a top playlist that of its media playlists. Empty if all players get the same. */
+    String start(String path) {
+        Document document = document(path);
+        return index.playlists().entrySet().stream()
+                .filter(one -> document != null && document.listsPlaylists()
+                        ? !TitleIndex.isMpd(one.getValue())
+                        : one.getKey().equals(path))
+                .flatMap(one -> Stream.ofNullable(index.notes().get(TitleIndex.START_NOTE + one.getKey())))
+                .findFirst()
+                .orElse("");
+    }
+
+    /** For a player that joined under this start. */
+    @Nullable
+    Document document(String path, String start) {
+        String sequel = index.notes().get(TitleIndex.SEQUEL_NOTE + path);
+        return sequel == null || start.equals(start(path))
+                ? document(path)
+                : sequels.computeIfAbsent(path, _ -> Document.of(sequel));
     }
 }

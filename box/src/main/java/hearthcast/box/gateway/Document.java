@@ -2,14 +2,19 @@ package hearthcast.box.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.GatewayLink;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.GatewayLink;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A playlist or MPD, and the places in it where a query goes. With a long token on each of many segments it may be
- * hundreds of times its own size, so it is never put together in memory.
+ * hundreds of times its own size, so it is never put together in memory. Nor are its pages, which stay packed until their turn.
  */
 final class Document {
     private static final int LINK_BYTES = 32;
@@ -33,8 +38,23 @@ final class Document {
     private final List<GatewayLink> links;
     private final boolean isXml;
     private final boolean listsPlaylists;
+    private final boolean isPaged;
 
-    private Document(String text, List<GatewayLink> links, boolean isXml) {
+    /** By id, those that are marked in the text. */
+    private final Map<String, byte[]> pages;
+
+    /** Gives what changes each part of one that has pages, from the first to the last. */
+    private final Supplier<UnaryOperator<String>> editors;
+
+    private Document(
+            String text,
+            List<GatewayLink> links,
+            boolean isXml,
+            Map<String, byte[]> pages,
+            Supplier<UnaryOperator<String>> editors) {
+        this.pages = pages;
+        isPaged = text.contains("hearthcast-page ");
+        this.editors = editors;
         this.text = text;
         this.links = links;
         this.isXml = isXml;
@@ -46,8 +66,59 @@ final class Document {
     }
 
     static Document of(String text) {
-        boolean isXml = TitleIndex.isMpd(text);
-        return new Document(text, isXml ? GatewayLink.inMpd(text) : GatewayLink.inPlaylist(text), isXml);
+        return of(text, TitleIndex.isMpd(text));
+    }
+
+    private static Document of(String text, boolean isXml) {
+        return new Document(
+                text,
+                isXml ? GatewayLink.inMpd(text) : GatewayLink.inPlaylist(text),
+                isXml,
+                Map.of(),
+                UnaryOperator::identity);
+    }
+
+    /** The ids of the pages that its text marks. */
+    List<String> marks() {
+        return isPaged ? Pages.MARK.matcher(text).results().map(Pages::idIn).toList() : List.of();
+    }
+
+    /** One that is written with these in place of their marks. Of the methods that change it, only {@link #edited} keeps them. */
+    Document withPages(Map<String, byte[]> packed) {
+        return packed.isEmpty() ? this : new Document(text, links, isXml, packed, editors);
+    }
+
+    /** @param more gives an editor for each reading, which gets whole lines or tags, in order */
+    Document edited(Supplier<UnaryOperator<String>> more) {
+        return !isPaged
+                ? of(more.get().apply(text))
+                : new Document(text, links, isXml, pages, () -> editors.get().andThen(more.get())::apply);
+    }
+
+    /** All its text. Each page is unpacked only when it is reached. */
+    Iterable<String> parts() {
+        List<Supplier<String>> parts = new ArrayList<>();
+        int at = 0;
+        for (Matcher mark = Pages.MARK.matcher(text); isPaged && mark.find(); ) {
+            byte[] page = pages.get(Pages.idIn(mark));
+            if (page != null) {
+                String before = text.substring(at, mark.start());
+                parts.add(() -> before);
+                parts.add(() -> unpack(page));
+                at = mark.end();
+            }
+        }
+        String rest = text.substring(at);
+        parts.add(() -> rest);
+        return () -> parts.stream().map(Supplier::get).map(editors.get()).iterator();
+    }
+
+    private static String unpack(byte[] page) {
+        try {
+            return Pages.TextPage.read(page);
+        } catch (IOException e) {
+            throw new IllegalStateException("a publisher signed a page that is none", e);
+        }
     }
 
     /** An MPD that has its players fetch their updates from this URL (ISO/IEC 23009-1, A.11). */
@@ -91,7 +162,9 @@ final class Document {
     }
 
     long heapBytes() {
-        return text.length() + (long) LINK_BYTES * links.size();
+        return text.length()
+                + (long) LINK_BYTES * links.size()
+                + pages.values().stream().mapToLong(page -> page.length).sum();
     }
 
     /** Takes a document's bytes, a part at a time. */
@@ -108,6 +181,16 @@ final class Document {
     void write(String query, String andInText, Sink sink) throws IOException, InterruptedException {
         Insertions usual = new Insertions(query, "&");
         Insertions inText = new Insertions(query, andInText);
+        if (!isPaged) {
+            write(usual, inText, sink);
+            return;
+        }
+        for (String part : parts()) {
+            of(part, isXml).write(usual, inText, sink);
+        }
+    }
+
+    private void write(Insertions usual, Insertions inText, Sink sink) throws IOException, InterruptedException {
         int at = 0;
         for (GatewayLink link : links) {
             write(at, link.end(), sink);

@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.Dom;
-import hearthcast.client.hls.MpdPeriods;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Dom;
+import hearthcast.client.index.MpdPeriods;
+import hearthcast.client.index.TrackLayout;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.OpenTitles.Found;
-import hearthcast.client.hls.Dom;
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Dom;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.Title;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayInputStream;

@@ -3,12 +3,13 @@ package hearthcast.box.gateway;
 import hearthcast.client.Fetched;
 import hearthcast.client.Fetched.From;
 import hearthcast.client.directory.Played;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.gateway.Guide;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one file, or a range of it, from verified segments. It holds one segment at a time, and gives even that up if
  * the player is not reading and another request needs the room. The segment is then fetched again when the player goes on.
+ *
+ * <p>Once the head has gone, the only refusal is to drop the connection, at which ffmpeg ends the film. So a few verified bytes are kept
+ * back while more has to be fetched, and each buys another round of waiting without a longer silence.
  */
 final class FileSender {
     /** The segments that end within this much of a range are verified before the answer starts. */
@@ -42,6 +46,12 @@ final class FileSender {
     /** Each review waits for the viewer's thread, so one for every slice would hold the answer far past its time. */
     private static final Duration REVIEW = Duration.ofNanos(Guide.REVIEW_US * 1_000L);
 
+    /** With these, a started answer waits as long as {@link Player#DESKTOP} does for its start. */
+    private static final int SPARE_BYTES = 6;
+
+    /** In a smaller segment, as of subtitles, they might be all that the player lacks. */
+    private static final int LEAST_TO_SPARE_FROM = 4 << 10;
+
     private final Request request;
     private final Reply reply;
     private final Memory memory;
@@ -58,6 +68,9 @@ final class FileSender {
     private boolean isChosen;
     private byte[] initialization = {};
     private @Nullable Fetched inHand;
+
+    /** The next to be sent. */
+    private ByteBuffer spare = ByteBuffer.allocate(0);
 
     FileSender(
             OpenTitles.Found.File file,
@@ -142,29 +155,69 @@ final class FileSender {
         for (Piece piece : needed) {
             int at = (int) Math.max(0, wanted.from() - piece.offset());
             for (int end = at + overlap(piece, wanted); at < end; reply.drain()) {
-                at = sendPart(piece, at, end, needed.size() == 1);
+                at = sendPatiently(piece, at, end, needed.size() == 1, piece.end() >= wanted.to());
             }
             if (isHead()) {
                 break;
             }
         }
         start();
+        sendSpare(spare.remaining());
         reply.finish();
     }
 
+    private int sendPatiently(Piece piece, int first, int end, boolean mayPace, boolean isLast)
+            throws IOException, InterruptedException, Unavailable {
+        while (true) {
+            Patience patience = reply.isStarted() ? new Patience() : request.patience();
+            try {
+                return sendPart(piece, first, end, patience, mayPace, isLast);
+            } catch (Unavailable e) {
+                if (e.isFinal() || !spare.hasRemaining()) {
+                    sendSpare(spare.remaining());
+                    reply.drain();
+                    throw e;
+                }
+                patience.seeOut();
+                sendSpare(1);
+                reply.drain();
+            }
+        }
+    }
+
+    private void sendSpare(int bytes) throws IOException, InterruptedException {
+        if (bytes > 0) {
+            reply.write(spare.array(), spare.position(), bytes);
+            spare.position(spare.position() + bytes);
+        }
+    }
+
     /** Returns how far it got. */
-    private int sendPart(Piece piece, int first, int end, boolean mayPace)
+    private int sendPart(Piece piece, int first, int end, Patience patience, boolean mayPace, boolean isLast)
             throws IOException, InterruptedException, Unavailable {
         boolean isFirst = !reply.isStarted();
-        Patience patience = isFirst ? request.patience() : new Patience();
         try (Memory.Share room = roomFor(piece, patience)) {
             Playback.Verified verified = fetch(piece, patience, room);
             start();
             if (isHead()) {
                 return end;
             }
-            return write(piece, verified.fetched().content(), first, end, mayPace && isFirst ? verified.guide() : null);
+            sendSpare(spare.remaining());
+            byte[] content = verified.fetched().content();
+            // A page's script asks again by itself, perhaps on another rung.
+            int most = request.player() == Player.SCRIPT || piece.length() < LEAST_TO_SPARE_FROM ? 0 : SPARE_BYTES;
+            int stop = isLast ? end : Math.max(first, end - most);
+            Guide guide = mayPace && isFirst ? verified.guide() : null;
+            int at = isFirst || awaitPlayer() ? write(piece, content, first, stop, guide) : first;
+            spare = ByteBuffer.wrap(Arrays.copyOfRange(content, at, Math.min(end, at + most)));
+            count(piece, spare.remaining());
+            return at + spare.remaining();
         }
+    }
+
+    private void count(Piece piece, int bytes) {
+        playback.onSent(piece, bytes, played);
+        counters.accept(GatewayCounter.BYTES_SENT, bytes);
     }
 
     /**
@@ -199,17 +252,24 @@ final class FileSender {
                     TimeUnit.NANOSECONDS.sleep(Math.min(aheadNs, LONGEST_GAP.toNanos()));
                 }
             }
-            playback.onSent(piece, length, played);
+            count(piece, length);
             reply.write(content, at, length);
-            counters.accept(GatewayCounter.BYTES_SENT, length);
             at += length;
-            while (!reply.drain(LINGER)) {
-                if (memory.isWanted()) {
-                    return at;
-                }
+            if (!awaitPlayer()) {
+                return at;
             }
         }
         return end;
+    }
+
+    /** Returns whether the player has taken the last slice, or false if the room is wanted first. */
+    private boolean awaitPlayer() throws IOException, InterruptedException {
+        while (!reply.drain(LINGER)) {
+            if (memory.isWanted()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Playback.Pace pace(Guide guide, Piece piece, int bytes) {

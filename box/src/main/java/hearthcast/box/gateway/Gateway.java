@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import hearthcast.BadInput;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.cluster.Hosts;
+import hearthcast.common.io.Listening;
 import hearthcast.protocol.Counters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -67,7 +68,7 @@ public final class Gateway implements AutoCloseable {
                         accept(channel);
                     }
                 })
-                .bind(listen)
+                .bind(Listening.only(listen))
                 .awaitUninterruptibly();
         listener = bound.channel();
         if (!bound.isSuccess()) {

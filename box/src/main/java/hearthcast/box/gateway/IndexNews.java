@@ -3,7 +3,7 @@ package hearthcast.box.gateway;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.viewer.Refusal;
 import java.time.Duration;
@@ -23,6 +23,12 @@ final class IndexNews {
 
     /** An index may be a segment old when a reload fetches it. Relays that bring it this many late are not believed. */
     private static final int LATE_SEGMENTS = 2;
+
+    /**
+     * For so long a hidden channel passes for one that waits out an outage, in which players give up on errors but not on an old
+     * playlist. It is several times what a restart of every origin takes. See journal/cut-off-homes.md.
+     */
+    private static final long LONGEST_HIDDEN_NS = Duration.ofMinutes(10).toNanos();
 
     private record Arrival(Fetched fetched, long atNs, boolean isCertain) {}
 
@@ -47,6 +53,14 @@ final class IndexNews {
     private boolean areRelaysBehind;
     private volatile boolean isHidden;
     private volatile long edgeNs;
+
+    /** When the home was last told that there is nothing newer, or else the latest time at which the last one was published. */
+    private volatile long vouchedNs;
+
+    /** Why the latest look could not tell whether there is a newer one, and why the latest probe could not. */
+    private volatile @Nullable Unavailable lookInVain;
+
+    private volatile @Nullable Unavailable probeInVain;
 
     IndexNews(int id, long segmentNs, SegmentFetcher fetcher, Indexes indexes, LongSupplier clockNs) {
         this.id = id;
@@ -80,7 +94,7 @@ final class IndexNews {
             return look(TrackLayout.INDEX_TRACK, patience, asksShard);
         }
         Unavailable failure = look(TrackLayout.DELTA_TRACK, patience, asksShard);
-        // A publisher of 0.4.0 may have taken over, and writes no deltas.
+        // A successor writes no deltas if it found none stored, as when the first was lost with its publisher.
         boolean haveStopped = clockNs.getAsLong() - arrivedNs > LATE_SEGMENTS * segmentNs
                 && !contents.index().hasEnded();
         if (!haveStopped) {
@@ -99,6 +113,22 @@ final class IndexNews {
     /** Whether it is hidden, and is not known to have gone on since that time. For any thread. */
     boolean hasStoppedBy(long timeNs) {
         return isHidden && edgeNs - timeNs <= 0;
+    }
+
+    /** Fails if there is no telling whether the channel has gone on. For any thread. */
+    void requireCertainty() throws Unavailable {
+        Unavailable byLook = lookInVain;
+        Unavailable why = byLook != null ? byLook : probeInVain;
+        if (why != null) {
+            throw why;
+        }
+    }
+
+    /** Fails if nobody has long known the last one to be the newest. For any thread. */
+    void requireRecentWord() throws Unavailable {
+        if (clockNs.getAsLong() - vouchedNs > LONGEST_HIDDEN_NS) {
+            throw new Unavailable("this home has long been cut off from the channel's origins", 0);
+        }
     }
 
     boolean hasUnread(int upTo) {
@@ -136,6 +166,7 @@ final class IndexNews {
 
     private Contents keep(long segment, Contents read) throws InterruptedException {
         date(segment);
+        vouchedNs = publishedNs;
         sequence = SegmentKey.sequence(segment);
         contents = read;
         return read;
@@ -173,9 +204,12 @@ final class IndexNews {
             Fetched fetched = Segments.await(fetcher.fetchNewest(from, patience.atMost(Indexes.DEADLINE)));
             arrivedNs = clockNs.getAsLong();
             isHidden = false;
+            lookInVain = null;
             unread.put(SegmentKey.sequence(fetched.segment()), new Arrival(fetched, arrivedNs, isCertain));
             return null;
         } catch (RefusedException refused) {
+            lookInVain = doubtIn(refused);
+            vouchedNs = lookInVain == null ? clockNs.getAsLong() : vouchedNs;
             if (refused.reason() == Refusal.NO_SCHEDULER || (edge(track) < 0 && track == TrackLayout.INDEX_TRACK)) {
                 throw Unavailable.of(refused);
             }
@@ -196,8 +230,13 @@ final class IndexNews {
             Segments.await(fetcher.fetch(SegmentKey.whole(segment), patience.atMost(PROBE_DEADLINE), false, false));
             throw new IllegalStateException("a probe has to end in a refusal");
         } catch (RefusedException refused) {
-            return refused.reason() == Refusal.NOT_PUBLISHED;
+            probeInVain = doubtIn(refused);
+            return probeInVain == null;
         }
+    }
+
+    private static @Nullable Unavailable doubtIn(RefusedException refused) {
+        return refused.reason() == Refusal.NOT_PUBLISHED ? null : Unavailable.of(refused);
     }
 
     private int edge(int track) throws InterruptedException {

@@ -2,8 +2,10 @@ package hearthcast.box.gateway;
 
 import hearthcast.client.Fetched;
 import hearthcast.client.SegmentFetcher;
-import hearthcast.client.hls.IndexDeltas;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.IndexDeltas;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
 import java.io.IOException;
@@ -32,6 +34,20 @@ final class Indexes {
         Track track = fetcher.catalog().track(segment);
         try (Memory.Share room = memory.take(segment, track == null ? 0 : track.segmentBytes(), patience.left())) {
             return read(segments.fetch(segment, DEADLINE, patience, true, room, () -> {}));
+        }
+    }
+
+    /** The bytes of one of this edition's pages. */
+    byte[] page(int edition, Piece piece, Patience patience) throws Unavailable, InterruptedException {
+        long segment = piece.key(edition);
+        fetcher.onPublished(segment + Pages.FOLLOWED_BY);
+        try (Memory.Share room = memory.take(segment, piece.length(), patience.left())) {
+            byte[] content = segments.fetch(segment, DEADLINE, patience, true, room, () -> {})
+                    .content();
+            if (!piece.matches(content)) {
+                throw new Unavailable("page " + SegmentKey.format(segment) + " is not the one that the index named", 0);
+            }
+            return content;
         }
     }
 

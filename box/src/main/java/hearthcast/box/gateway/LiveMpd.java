@@ -2,17 +2,19 @@ package hearthcast.box.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.hls.Dom;
-import hearthcast.client.hls.MpdEvents;
+import hearthcast.client.index.Dom;
+import hearthcast.client.index.MpdEvents;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.transform.TransformerException;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
+import org.w3c.dom.ProcessingInstruction;
 import org.xml.sax.SAXException;
 
 /** A live MPD as a publisher writes it, with a timeline in each representation. */
@@ -22,6 +24,7 @@ final class LiveMpd {
     private static final String LENGTH = "mediaPresentationDuration";
     private static final String DELAY = "suggestedPresentationDelay";
     private static final String UPDATE = "minimumUpdatePeriod";
+    private static final Pattern PERIOD_START = Pattern.compile("(<(?:[\\w.-]+:)?Period(?: [^>]*?)? start=\")([^\"]+)");
 
     /** A representation that is more segments behind than this has stopped. */
     private static final int LAG_SEGMENTS = 2;
@@ -123,7 +126,10 @@ final class LiveMpd {
             Period period = periods.get(i);
             long beyondMs = period.endMs() + (LAG_SEGMENTS + 1) * period.segmentMs();
             boolean isLast = i + 1 == periods.size();
-            if (period.endMs() > period.startMs && (isLast ? hasStopped : periods.get(i + 1).startMs >= beyondMs)) {
+            boolean precedesPage = period.element.getNextSibling() instanceof ProcessingInstruction;
+            if (period.endMs() > period.startMs
+                    && !precedesPage
+                    && (isLast ? hasStopped : periods.get(i + 1).startMs >= beyondMs)) {
                 long shortMs = Math.min(period.segmentMs(), period.endMs() - period.startMs) / 4;
                 period.element.setAttribute(
                         "duration", duration((isLast ? beyondMs : period.endMs() - shortMs) - period.startMs));
@@ -136,11 +142,10 @@ final class LiveMpd {
         return any;
     }
 
-    /** The text of one that has ended, with a timeline that starts at its first segment. Null if that is less than so far in. */
+    /** One that has ended, with a timeline that starts at its first segment. Null if that is less than so far in. */
     @Nullable
-    String fromFirstSegment(long leastMs) {
-        List<Period> periods = periods();
-        Period first = periods.getFirst();
+    Document fromFirstSegment(long leastMs) {
+        Period first = periods().getFirst();
         long cutMs = first.templates()
                 .mapToLong(one -> Math.round((double) (number(runs(one).getFirst(), "t") - number(one, OFFSET))
                         * 1000
@@ -150,8 +155,6 @@ final class LiveMpd {
         if (cutMs < leastMs) {
             return null;
         }
-        periods.forEach(period -> period.element.setAttribute(
-                "start", duration(period.equals(first) ? 0 : period.startMs - first.startMs - cutMs)));
         MpdEvents.startLater(first.element, cutMs);
         first.templates()
                 .forEach(one -> one.setAttribute(
@@ -159,7 +162,13 @@ final class LiveMpd {
                         Long.toString(number(one, OFFSET)
                                 + Math.round((double) cutMs * (double) number(one, "timescale") / 1000))));
         root.setAttribute(LENGTH, duration(millis(root, LENGTH) - first.startMs - cutMs));
-        return text();
+        // In the text, since some periods may be in pages.
+        return Document.of(text())
+                .edited(() -> part -> PERIOD_START
+                        .matcher(part)
+                        .replaceAll(start -> "$1"
+                                + duration(Math.max(
+                                        0, Duration.parse(start.group(2)).toMillis() - first.startMs - cutMs))));
     }
 
     String text() {

@@ -1,6 +1,6 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.Piece;
+import hearthcast.client.index.Piece;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

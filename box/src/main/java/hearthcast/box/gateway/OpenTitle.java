@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.SegmentFetcher;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
@@ -160,6 +160,21 @@ final class OpenTitle {
         Unavailable why = newerIsMissing;
         if (why != null) {
             throw why;
+        }
+    }
+
+    /** Fails unless a name that the index lacks is known not to exist. */
+    void requireAllNames() throws Unavailable {
+        requireNewest();
+        if (title.live() && !hasEnded()) {
+            news.requireCertainty();
+        }
+    }
+
+    /** Fails once the channel has been {@linkplain #isHiddenFrom hidden} for longer than anybody waits. */
+    void requireRecentWord(Caller caller) throws Unavailable {
+        if (isHiddenFrom(caller)) {
+            news.requireRecentWord();
         }
     }
 

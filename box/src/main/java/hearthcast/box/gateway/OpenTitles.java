@@ -4,10 +4,10 @@ import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.HomeDirectory;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
@@ -21,18 +21,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a URL names, in the indexes of the few editions that were played last. Thread-safe; calls block. */
 final class OpenTitles {
     private static final int MAX_OPEN = 8;
     private static final int LOOK_UPS = 2;
+
+    /** Pages get this part as much heap as indexes. With 1 GB, that holds the playlists of over a million segments. */
+    private static final int PAGE_PARTS = 4;
+
     private static final Duration PROMISE_PAUSE = Duration.ofMillis(500);
     private static final int REVOKED_RETRY_MS = 60_000;
 
@@ -66,6 +71,7 @@ final class OpenTitles {
     private final SegmentFetcher fetcher;
     private final Segments segments;
     private final Indexes indexes;
+    private final PageReader pages;
     private final long capacityBytes;
     private final LongSupplier clockNs;
     private final SequencedMap<Integer, OpenTitle> open = new LinkedHashMap<>();
@@ -79,7 +85,12 @@ final class OpenTitles {
         this.fetcher = fetcher;
         this.segments = new Segments(fetcher);
         this.indexes = new Indexes(fetcher, segments, memory, capacityBytes);
+        this.pages = new PageReader(indexes, capacityBytes / PAGE_PARTS);
         this.capacityBytes = capacityBytes;
+    }
+
+    PageReader pages() {
+        return pages;
     }
 
     Found find(Title title, Request request) throws Unavailable, InterruptedException {
@@ -95,11 +106,11 @@ final class OpenTitles {
         OpenTitle opened = open(title);
         boolean isReplaced = !target.programme().isEmpty() && isReplaced(title);
         Contents contents = opened.knownIndex();
-        if (contents == null || !holds(contents.index().files().get(target.file()), request)) {
+        if (contents == null || !holds(pages.file(title, contents, request), request)) {
             contents = refreshed(opened, contents, request, isReplaced);
             trim();
         }
-        while (isPromised(contents, request)) {
+        while (isPromised(title, contents, request)) {
             Title newest = fetcher.findTitle(title.name());
             if (newest != null && newest.id() > title.id()) {
                 return isReplaced(title) ? new Found.Nothing("this programme was replaced") : find(newest, request);
@@ -110,8 +121,9 @@ final class OpenTitles {
             Thread.sleep(PROMISE_PAUSE);
             contents = opened.currentIndex(request.patience(), false);
         }
-        Document document = contents.document(target.path());
-        List<Piece> pieces = contents.index().files().get(target.file());
+        String start = startOf(request, contents);
+        Document document = contents.document(target.path(), start);
+        List<Piece> pieces = pages.file(title, contents, request);
         if (document != null) {
             if (isReplaced && !contents.index().hasEnded()) {
                 opened.requireNewest();
@@ -123,9 +135,13 @@ final class OpenTitles {
             boolean awaitsEnd =
                     request.isPage() && contents.index().notes().containsKey(TitleIndex.ENDING_NOTE + target.path());
             Document shown = awaitsEnd ? document.withoutLastSegment() : document;
-            return title.live() && target.edition().isEmpty()
-                    ? live(opened, contents, shown, request)
+            Found found = title.live() && target.edition().isEmpty()
+                    ? live(opened, contents, shown, request.withTarget(target.from(start)))
                     : inEdition(shown, title, target);
+            return found instanceof Found.Text(Document head, String query) && title.live()
+                    ? new Found.Text(
+                            pages.fill(head, title, contents.index(), target.path(), request.patience()), query)
+                    : found;
         }
         if (pieces != null) {
             if (title.live()) {
@@ -140,26 +156,43 @@ final class OpenTitles {
             return new Found.Redirect(
                     HttpResponseStatus.FOUND, target.query().isEmpty() ? entry : Uris.withQuery(entry, target.query()));
         }
-        if ((request.isVlc() && contents.isGap(target.file()))
+        if ((request.isVlc() && (contents.isGap(target.file()) || pages.isGap(title, contents.index(), request)))
                 || (later == null && request.isFfmpeg() && contents.isPastEnd(target.path()))) {
             return new Found.NoContent();
         }
-        opened.requireNewest();
+        opened.requireAllNames();
         return new Found.Nothing("the title has no such file");
     }
 
+    /** A URL that names a programme and no start is from before there was one. Whoever names neither gets the whole recording. */
+    private static String startOf(Request request, Contents contents) {
+        Target target = request.target();
+        boolean isPinned = !target.programme().isEmpty() || !target.start().isEmpty();
+        return isPinned && (!contents.index().hasEnded() || request.namesProgramme())
+                ? (target.start().equals(Target.FIRST_START) ? "" : target.start())
+                : contents.start(target.path());
+    }
+
+    /** That which a player of this manifest would get now. */
+    String start(Title title, String path) {
+        Contents last = lastIndex(title);
+        return last == null ? "" : last.start(path);
+    }
+
     /** An index that cannot be renewed still names its files, and may have playlists for a rewound player. */
-    private static Contents refreshed(OpenTitle opened, @Nullable Contents known, Request request, boolean isReplaced)
+    private Contents refreshed(OpenTitle opened, @Nullable Contents known, Request request, boolean isReplaced)
             throws Unavailable, InterruptedException {
         Document listed = known == null ? null : known.document(request.target().path());
         try {
             Contents current = opened.currentIndex(
                     request.patience(), listed != null && !listed.isXml() && !listed.listsPlaylists() && !isReplaced);
-            return names(current, request) && !isReplaced ? current : opened.certainIndex(request.patience());
+            return names(opened.title(), current, request) && !isReplaced
+                    ? current
+                    : opened.certainIndex(request.patience());
         } catch (Unavailable e) {
             Contents last = opened.lastIndex();
             if (last == null
-                    || !names(last, request)
+                    || !names(opened.title(), last, request)
                     || (isReplaced && last.document(request.target().path()) != null)) {
                 throw e;
             }
@@ -167,9 +200,9 @@ final class OpenTitles {
         }
     }
 
-    private static boolean names(Contents contents, Request request) {
+    private boolean names(Title title, Contents contents, Request request) throws Unavailable, InterruptedException {
         return contents.document(request.target().path()) != null
-                || holds(contents.index().files().get(request.target().file()), request);
+                || holds(pages.file(title, contents, request), request);
     }
 
     /**
@@ -184,7 +217,11 @@ final class OpenTitles {
         boolean isReload = !request.target().programme().isEmpty();
         Target target = request.target().in(title.programme());
         if (published.isXml()) {
-            ShownMpd mpd = opened.mpds().computeIfAbsent(target.path(), _ -> new ShownMpd());
+            // Those who joined under one start go through an outage together.
+            String cohort = target.path() + "?" + target.start();
+            boolean isKnown = target.start().equals(contents.start(target.path()))
+                    || opened.mpds().containsKey(cohort);
+            ShownMpd mpd = opened.mpds().computeIfAbsent(isKnown ? cohort : target.path() + "?", _ -> new ShownMpd());
             if (hasEnded && !request.namesProgramme()) {
                 return inEdition(mpd.recording(published), title, target);
             }
@@ -198,7 +235,7 @@ final class OpenTitles {
             return inEdition(sent.withLocation(target.relativeUrl()), title, target);
         }
         if (!hasEnded && published.listsPlaylists()) {
-            return text(published, target, Target.PROGRAMME + "=" + target.programme());
+            return text(published, target, target.following());
         }
         boolean isRedirected =
                 contents.isEntrance(target.path()) ? request.header("User-Agent") != null : request.followsRedirects();
@@ -260,13 +297,17 @@ final class OpenTitles {
      */
     boolean isReused(Title title, Target target) {
         Contents last = lastIndex(title);
-        Set<String> files = last == null ? Set.of() : last.index().files().keySet();
-        if (!target.version().isEmpty() && !files.contains(target.file())) {
+        Predicate<String> isListed = name -> last != null
+                && (last.index().files().containsKey(name)
+                        || last.index().pages().files().stream()
+                                .anyMatch(page -> page.names().mayInclude(name)));
+        if (!target.version().isEmpty()
+                && (last == null || !last.index().files().containsKey(target.file()))) {
             return true;
         }
         int version = target.version().isEmpty() ? 0 : Integer.parseInt(target.version());
-        return files.contains(TrackLayout.versioned(target.path(), version - 1))
-                || files.contains(TrackLayout.versioned(target.path(), version + 1));
+        return (version > 0 && isListed.test(TrackLayout.versioned(target.path(), version - 1)))
+                || isListed.test(TrackLayout.versioned(target.path(), version + 1));
     }
 
     private synchronized @Nullable Contents lastIndex(Title title) {
@@ -384,14 +425,19 @@ final class OpenTitles {
     }
 
     /** Whether it is part of a long window that the publisher has yet to read. */
-    private static boolean isPromised(Contents contents, Request request) {
-        OptionalLong promised = contents.promisedSize(request.target().file());
-        if (promised.isEmpty()) {
+    private boolean isPromised(Title title, Contents contents, Request request)
+            throws Unavailable, InterruptedException {
+        if (contents.index().promising().isEmpty()
+                || contents.document(request.target().path()) != null) {
             return false;
         }
-        List<Piece> pieces = contents.index().files().get(request.target().file());
-        if (pieces == null) {
-            return true;
+        List<Piece> pieces = pages.file(title, contents, request);
+        OptionalLong promised = LongStream.concat(
+                        contents.promisedSize(request.target().file()).stream(),
+                        pages.promisedSize(title, contents.index(), pieces, request).stream())
+                .max();
+        if (promised.isEmpty() || pieces == null) {
+            return promised.isPresent();
         }
         long size = Math.max(promised.getAsLong(), FileSender.size(pieces));
         return !FileSender.hasAll(

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time that one request has for everything that must happen before its answer starts. It waits in steps, and ends
- * the sooner the later those have ended, since its answer will be held up as much. A player that would come to
+ * the sooner the later those have ended, or the longer the {@link RunQueue}, since its answer will be held up as much. A player that would come to
  * harm by a 503 is then sent round again by a redirect, so that it waits longer without meeting a longer silence.
  */
 final class Patience {
@@ -28,6 +29,7 @@ final class Patience {
     private final Duration waited;
     private Duration inAll;
     private final Duration round;
+    private final LongSupplier queueUs;
 
     /** On a clock that starts with the request. */
     private final Deadline deadline;
@@ -45,10 +47,12 @@ final class Patience {
                 startNs,
                 waited,
                 inAll,
-                Collections.min(List.of(LONGEST_SILENCE, Collections.max(List.of(LEAST_ROUND, inAll.minus(waited))))));
+                Collections.min(List.of(LONGEST_SILENCE, Collections.max(List.of(LEAST_ROUND, inAll.minus(waited))))),
+                RunQueue.ofThisProcess());
     }
 
-    private Patience(long startNs, Duration waited, Duration inAll, Duration round) {
+    Patience(long startNs, Duration waited, Duration inAll, Duration round, LongSupplier queueUs) {
+        this.queueUs = queueUs;
         this.startNs = startNs;
         this.waited = waited;
         this.inAll = inAll;
@@ -85,7 +89,7 @@ final class Patience {
 
     /** For a step that may take only a part of the time. */
     Patience within(Duration most) throws Unavailable {
-        return new Patience(System.nanoTime(), Duration.ZERO, Duration.ZERO, atMost(most));
+        return new Patience(System.nanoTime(), Duration.ZERO, Duration.ZERO, atMost(most), queueUs);
     }
 
     /** Waits for the work to end, however it does. Returns false if the time has run out first. */
@@ -100,6 +104,7 @@ final class Patience {
                 work.get(stepUs, MICROSECONDS);
             } catch (ExecutionException | TimeoutException _) {
                 deadline.allowForLateness(nowUs() - nowUs - stepUs);
+                deadline.allowForLateness(queueUs.getAsLong());
             }
         }
         return true;
@@ -111,8 +116,13 @@ final class Patience {
         if (inAll.minus(waited).minus(round).compareTo(LEAST_ROUND) < 0) {
             return null;
         }
-        outlasts(new CompletableFuture<>());
+        seeOut();
         return waited.plus(round);
+    }
+
+    /** Waits until this round is over. */
+    void seeOut() throws InterruptedException {
+        outlasts(new CompletableFuture<>());
     }
 
     static Unavailable exhausted() {

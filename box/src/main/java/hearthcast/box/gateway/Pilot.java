@@ -1,7 +1,7 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.directory.Played;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

@@ -50,10 +50,13 @@ final class Reloaders {
         MARKS_STARTS
     }
 
-    /** @param isRedirected whether its next request names the id only for that reason */
-    private record Visit(long programme, Habit habit, boolean isRedirected, long awayNs, long untilNs) {
+    /**
+     * @param start the one that it joined under, or empty if it may as well get the newest
+     * @param isRedirected whether its next request names the id only for that reason
+     */
+    private record Visit(long programme, String start, Habit habit, boolean isRedirected, long awayNs, long untilNs) {
         Visit until(long endNs) {
-            return new Visit(programme, habit, false, awayNs, endNs);
+            return new Visit(programme, start, habit, false, awayNs, endNs);
         }
     }
 
@@ -72,7 +75,13 @@ final class Reloaders {
             saved = Set.copyOf(file.read());
             saved.forEach(row -> visits.put(
                     row.key(),
-                    new Visit(row.programme(), row.habit(), false, row.awayNs(), clockNs.getAsLong() + row.awayNs())));
+                    new Visit(
+                            row.programme(),
+                            Target.FIRST_START,
+                            row.habit(),
+                            false,
+                            row.awayNs(),
+                            clockNs.getAsLong() + row.awayNs())));
         }
     }
 
@@ -101,7 +110,7 @@ final class Reloaders {
         }
     }
 
-    /** The request with its client's programme, if the name has gone on to another. */
+    /** The request with its client's start, and with its programme if the name has gone on to another. */
     synchronized Request recall(Request request, Title newest) {
         Visit last = request.target().isBare() ? last(request) : null;
         if (last == null) {
@@ -110,10 +119,16 @@ final class Reloaders {
         if (newest.live() && newest.programme() == last.programme) {
             // It is not away, even if this request is refused.
             visits.putLast(Key.of(request), last.until(clockNs.getAsLong() + last.awayNs));
-            return request;
+            return isFreshStart(request, last)
+                    ? request
+                    : request.withTarget(request.target().from(last.start));
         }
-        boolean isReload = last.habit == Habit.RELOADS || (last.habit == Habit.MARKS_STARTS && !isMarkedStart(request));
+        boolean isReload = last.habit != Habit.UNKNOWN && !isFreshStart(request, last);
         return isReload ? request.withTarget(request.target().in(last.programme)) : request;
+    }
+
+    private static boolean isFreshStart(Request request, Visit last) {
+        return last.habit == Habit.MARKS_STARTS && isMarkedStart(request);
     }
 
     /** Its programme has no end to show. */
@@ -125,8 +140,11 @@ final class Reloaders {
         }
     }
 
-    /** @param request as it came */
-    synchronized void onFound(Request request, Title title, Found found) {
+    /**
+     * @param request as it came
+     * @param start that which a newcomer gets
+     */
+    synchronized void onFound(Request request, Title title, String start, Found found) {
         Document document = found instanceof Found.Text text ? text.document() : null;
         boolean isRedirected =
                 found instanceof Found.Redirect && !request.target().path().isEmpty();
@@ -141,8 +159,15 @@ final class Reloaders {
             long awayNs = AWAY.plusMillis(
                             (long) AWAY_SEGMENTS * title.tracks().getFirst().segmentMs())
                     .toNanos();
+            String earlier = last != null && last.programme == title.programme() && !isFreshStart(request, last)
+                    ? last.start
+                    : start;
+            // An MPD's times stay as they are, so only players that cannot bear a growing past need to be kept from it.
+            boolean isFree = document != null && document.isXml() && request.player() != Player.DESKTOP;
+            String joined = isFree ? "" : earlier.isEmpty() ? Target.FIRST_START : earlier;
             visits.putLast(
-                    key, new Visit(title.programme(), habit, isRedirected, awayNs, clockNs.getAsLong() + awayNs));
+                    key,
+                    new Visit(title.programme(), joined, habit, isRedirected, awayNs, clockNs.getAsLong() + awayNs));
         } else if (last != null && last.isRedirected && !request.target().isBare()) {
             visits.put(key, last.until(last.untilNs));
         } else {

@@ -5,7 +5,7 @@ import hearthcast.client.CutOffException;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.Played.Count;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.protocol.Counters;
@@ -42,7 +42,8 @@ final class Responder {
     Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, Reloaders reloaders) {
         this.reloaders = reloaders;
         this.pilot = pilot;
-        admission = new Admission(settings.origins(), settings.hosts());
+        admission = new Admission(
+                settings.origins(), settings.hosts(), new HomeNetwork(settings.networks(), HomeNetwork::ofThisHost));
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
         titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, System::nanoTime);
@@ -87,7 +88,7 @@ final class Responder {
         Title named = titles.title(asked.target(), asked.patience());
         Request request = named == null ? asked : reloaders.recall(asked, named);
         Target target = request.target();
-        boolean isRecalled = !target.equals(asked.target());
+        boolean isRecalled = !target.programme().equals(asked.target().programme());
         Title title = isRecalled ? titles.title(target, request.patience()) : named;
         if (title == null) {
             reloaders.onGone(asked);
@@ -111,15 +112,17 @@ final class Responder {
         starts.onRequest(title, target);
         try {
             Found found = streams.find(title, request, fallback != null);
-            if (elsewhere != null
-                    && found instanceof Found.Text
-                    && titles.open(title).isHiddenFrom(Caller.of(request))) {
-                throw new CutOffException();
+            if (found instanceof Found.Text) {
+                OpenTitle opened = titles.open(title);
+                if (elsewhere != null && opened.isHiddenFrom(Caller.of(request))) {
+                    throw new CutOffException();
+                }
+                opened.requireRecentWord(Caller.of(request));
             }
             if (isRecalled && found instanceof Found.Nothing) {
                 reloaders.onGone(asked);
             }
-            reloaders.onFound(asked, title, found);
+            reloaders.onFound(asked, title, titles.start(title, target.path()), found);
             Contents last = fallback == null ? null : titles.open(title).lastIndex();
             if (fallback != null && last != null) {
                 found = fallbackMpds.afterCut(found, title, last.index(), fallback, request);
@@ -201,6 +204,9 @@ final class Responder {
             return;
         }
         count(GatewayCounter.UNAVAILABLE, 1);
+        if (cause.mayBeOverload()) {
+            pilot.played().experience().onRefused();
+        }
         count(GatewayCounter.REVOKED, titles.isRevoked() ? 1 : 0);
         if (reply.isStarted()) {
             throw new IOException(cause);

@@ -1,10 +1,10 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.Title;
 import java.net.URI;
 import java.util.List;
@@ -67,7 +67,7 @@ record Rungs(Title title, TitleIndex index) {
     }
 
     /** The pieces of a media playlist's last segment. None if it lists no such file. */
-    private List<Piece> lastOf(String playlist) {
+    List<Piece> lastOf(String playlist) {
         String text = index.playlists().getOrDefault(playlist, "");
         return PlaylistLine.split(text.substring(Math.max(0, text.lastIndexOf("#EXTINF")))).stream()
                 .filter(PlaylistLine::isUri)
@@ -153,7 +153,7 @@ record Rungs(Title title, TitleIndex index) {
     }
 
     /** A place in the line that lists the file, or -1. */
-    private static int find(String playlist, String text, String name) {
+    static int find(String playlist, String text, String name) {
         String path = name.split("//", -1)[0];
         String last = Uris.encodePath(path.substring(path.lastIndexOf('/') + 1));
         int at = text.indexOf(last);
@@ -163,7 +163,7 @@ record Rungs(Title title, TitleIndex index) {
         return at;
     }
 
-    private static PlaylistLine lineAt(String text, int at) {
+    static PlaylistLine lineAt(String text, int at) {
         int end = text.indexOf('\n', at);
         return new PlaylistLine(0, text.substring(text.lastIndexOf('\n', at) + 1, end < 0 ? text.length() : end));
     }

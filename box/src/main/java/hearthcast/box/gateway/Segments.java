@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -38,9 +37,6 @@ final class Segments {
 
     private static final Duration LEAST_PAUSE = Duration.ofMillis(100);
     private static final Duration SHORTAGE_LASTS = Duration.ofSeconds(30);
-
-    /** Asking again would change nothing. */
-    private static final Set<Refusal> FINAL = Set.of(Refusal.UNKNOWN_TITLE, Refusal.REVOKED);
 
     private record Name(long segment, Nonce edition, boolean orLower) {}
 
@@ -112,7 +108,9 @@ final class Segments {
                         : Duration.ofMillis(refused.retryAfterMs());
                 Duration pause = Collections.max(List.of(LEAST_PAUSE, advised));
                 left = patience.remaining().minus(pause);
-                if (left.compareTo(LEAST_ATTEMPT) < 0 || (lacking && wasLacking) || FINAL.contains(refused.reason())) {
+                if (left.compareTo(LEAST_ATTEMPT) < 0
+                        || (lacking && wasLacking)
+                        || Unavailable.of(refused).isFinal()) {
                     throw Unavailable.of(refused);
                 }
                 wasLacking = lacking;
@@ -147,7 +145,7 @@ final class Segments {
         try {
             return await(begun);
         } catch (RefusedException refused) {
-            if (FINAL.contains(refused.reason())) {
+            if (Unavailable.of(refused).isFinal()) {
                 throw Unavailable.of(refused);
             }
             return null;

@@ -1,6 +1,7 @@
 package hearthcast.box.gateway;
 
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +56,8 @@ final class ShownMpd {
     /** For those who tune in after the end. */
     synchronized Document recording(Document published) {
         if (recording == null) {
-            String text = new LiveMpd(published.text()).fromFirstSegment(LONGEST_LEAD.toMillis());
-            recording = text == null ? published : Document.of(text);
+            recording = Objects.requireNonNullElse(
+                    new LiveMpd(published.text()).fromFirstSegment(LONGEST_LEAD.toMillis()), published);
         }
         return recording;
     }

@@ -1,7 +1,7 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.SegmentFetcher;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.util.Comparator;

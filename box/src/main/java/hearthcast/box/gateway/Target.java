@@ -1,8 +1,8 @@
 package hearthcast.box.gateway;
 
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import java.time.Duration;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -16,13 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param path under the title, decoded
  * @param edition the title's id as the URL gives it, or empty for the newest
  * @param programme the one that a live player tuned in to, or empty
+ * @param start the one that the programme had then, or empty
  * @param version which of a live name's contents is meant, or empty
  * @param token the viewer's own part of the query, safe to write into a playlist
  * @param waited how long the player has waited for this in earlier requests
  */
 record Target(
-        String title, String path, String edition, String programme, String version, String token, Duration waited) {
+        String title,
+        String path,
+        String edition,
+        String programme,
+        String start,
+        String version,
+        String token,
+        Duration waited) {
     static final String PROGRAMME = "hearthcast-programme";
+    private static final String START = "hearthcast-start";
+
+    /** For a player that joined while all got the same manifest. */
+    static final String FIRST_START = "0";
 
     /** Before a file's name, it makes the URL that of an {@linkplain AutoStreams automatic stream}. */
     static final String AUTO = "hearthcast-auto-";
@@ -42,6 +54,7 @@ record Target(
         String[] steps = Uris.decode(rawPath).split("/+", 3);
         String edition = "";
         String programme = "";
+        String start = "";
         String version = "";
         Duration waited = Duration.ZERO;
         StringJoiner token = new StringJoiner("&");
@@ -53,6 +66,8 @@ record Target(
                 version = pair.substring(TrackLayout.VERSION_PARAMETER.length() + 1);
             } else if (pair.startsWith(PROGRAMME + "=")) {
                 programme = pair.substring(PROGRAMME.length() + 1);
+            } else if (pair.startsWith(START + "=")) {
+                start = pair.substring(START.length() + 1);
             } else if (WAITED_PAIR.matcher(pair).matches()) {
                 waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
             } else if (!pair.isEmpty() && !pair.startsWith("_HLS_") && !pair.startsWith("CMCD=")) {
@@ -64,6 +79,7 @@ record Target(
                 steps.length > 2 ? steps[2].replaceAll("/+", "/") : "",
                 edition,
                 programme,
+                start,
                 version,
                 token.toString(),
                 waited);
@@ -71,7 +87,17 @@ record Target(
 
     /** The same thing, for a player that stays with this programme. */
     Target in(long id) {
-        return new Target(title, path, edition, Long.toString(id), version, token, waited);
+        return new Target(title, path, edition, Long.toString(id), start, version, token, waited);
+    }
+
+    /** The same thing, for a player that joined under this start. */
+    Target from(String id) {
+        return new Target(title, path, edition, programme, id, version, token, waited);
+    }
+
+    /** What a top playlist's links need, for its player to stay with the programme. */
+    String following() {
+        return pair(PROGRAMME, programme) + (start.isEmpty() ? "" : "&" + pair(START, start));
     }
 
     /** Every URL that a playlist leads to names an edition or a programme. */
@@ -87,7 +113,7 @@ record Target(
     Target published() {
         int name = path.lastIndexOf('/') + 1;
         String file = path.substring(0, name) + path.substring(name + AUTO.length());
-        return new Target(title, file, edition, programme, version, token, waited);
+        return new Target(title, file, edition, programme, start, version, token, waited);
     }
 
     /** Relative to the URL that was asked for. */
@@ -107,6 +133,7 @@ record Target(
                         token,
                         pair(TrackLayout.EDITION_PARAMETER, edition),
                         pair(PROGRAMME, programme),
+                        pair(START, start),
                         pair(TrackLayout.VERSION_PARAMETER, version))
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining("&"));

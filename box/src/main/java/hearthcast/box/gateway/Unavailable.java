@@ -12,22 +12,27 @@ final class Unavailable extends Exception {
     private static final Set<Refusal> LACKS =
             Set.of(Refusal.UNAVAILABLE, Refusal.UNKNOWN_TITLE, Refusal.NOT_PUBLISHED, Refusal.REVOKED);
 
+    /** Asking again would change nothing. */
+    private static final Set<Refusal> FINAL = Set.of(Refusal.UNKNOWN_TITLE, Refusal.REVOKED);
+
     private final int retryAfterMs;
+    private final boolean isFinal;
     private final boolean mayBeOverload;
 
     Unavailable(String reason, int retryAfterMs) {
-        this(reason, retryAfterMs, false);
+        this(reason, retryAfterMs, false, false);
     }
 
-    private Unavailable(String reason, int retryAfterMs, boolean mayBeOverload) {
+    private Unavailable(String reason, int retryAfterMs, boolean mayBeOverload, boolean isFinal) {
         super(reason, null, false, false);
         this.retryAfterMs = retryAfterMs;
         this.mayBeOverload = mayBeOverload;
+        this.isFinal = isFinal;
     }
 
     /** For lack of time or room. */
     static Unavailable busy(String reason) {
-        return new Unavailable(reason, 0, true);
+        return new Unavailable(reason, 0, true, false);
     }
 
     static Unavailable of(RefusedException refused) {
@@ -38,11 +43,18 @@ final class Unavailable extends Exception {
             default -> "";
         };
         return new Unavailable(
-                refused.reason().name() + why, refused.retryAfterMs(), !LACKS.contains(refused.reason()));
+                refused.reason().name() + why,
+                refused.retryAfterMs(),
+                !LACKS.contains(refused.reason()),
+                FINAL.contains(refused.reason()));
     }
 
     boolean mayBeOverload() {
         return mayBeOverload;
+    }
+
+    boolean isFinal() {
+        return isFinal;
     }
 
     int retryAfterMs() {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.box.playback.MemoryCluster;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;

@@ -3,7 +3,7 @@ package hearthcast.box.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.directory.Played;
-import hearthcast.client.hls.Piece;
+import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.Nonce;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultChannelPromise;

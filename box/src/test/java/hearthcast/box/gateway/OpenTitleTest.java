@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.box.playback.MemoryCluster;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Refusal;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +25,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenTitleTest {
     private static final byte[] INDEX = new TitleIndex("live.m3u8", Map.of(), Map.of(), List.of()).toBytes();
@@ -77,19 +78,67 @@ class OpenTitleTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it looks like an outage, and players give up on errors",
-            withExceptions = AssertionError.class)
-    void aHiddenChannelsOldPlaylistIsNotServedForGood() throws Exception {
+    void aHiddenChannelsOldPlaylistIsRefusedAfterTenMinutesWithoutWordThatItIsTheNewest() throws Exception {
         OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
         cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
-        cluster.areKeepersOutOfReach = true;
-        for (int reloads = 0; reloads < 4; reloads++) {
-            reload(open);
-            nowNs += Duration.ofSeconds(8).toNanos();
-        }
+        Contents first = reload(open);
+        // The encoder is down for an hour, in full sight.
+        nowNs += Duration.ofHours(1).toNanos();
+        assertThat(reload(open)).isSameAs(first);
 
-        assertThatThrownBy(() -> open.requireUsefulPlaylists(new Caller("", 0))).isInstanceOf(Unavailable.class);
+        cluster.areKeepersOutOfReach = true;
+        for (int reloads = 0; reloads < 75; reloads++) {
+            nowNs += Duration.ofSeconds(8).toNanos();
+            assertThat(reload(open)).isSameAs(first);
+        }
+        nowNs += Duration.ofSeconds(8).toNanos();
+        assertThatThrownBy(() -> reload(open)).isInstanceOf(Unavailable.class);
+
+        cluster.areKeepersOutOfReach = false;
+        nowNs += Duration.ofSeconds(8).toNanos();
+        assertThat(reload(open)).isSameAs(first);
+    }
+
+    @Test
+    void theTenMinutesDoNotBeginAgainWhenAHiddenChannelIsOpenedAgain() throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.stillFor = _ -> Duration.ofMinutes(11);
+        cluster.areKeepersOutOfReach = true;
+        reload(open);
+        nowNs += Duration.ofSeconds(16).toNanos();
+
+        assertThatThrownBy(() -> reload(open)).isInstanceOf(Unavailable.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNAVAILABLE", "NO_SCHEDULER"})
+    void noFileIsKnownToBeAbsentWhileNobodyCanTellWhetherTheChannelHasGoneOn(Refusal why) throws Exception {
+        OpenTitle open = new OpenTitle(channel(1), cluster, onlyTheFirst(), segments, Map.of(), () -> nowNs);
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        reload(open);
+        open.requireAllNames();
+
+        cluster.areKeepersOutOfReach = true;
+        cluster.whyOutOfReach = why;
+        nowNs += Duration.ofSeconds(1).toNanos();
+        open.certainIndex(new Patience());
+        assertThatThrownBy(open::requireAllNames).isInstanceOf(Unavailable.class);
+
+        cluster.areKeepersOutOfReach = false;
+        nowNs += Duration.ofSeconds(1).toNanos();
+        open.certainIndex(new Patience());
+        open.requireAllNames();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 404", "true, 503"})
+    void aPlayerIsToldThatANameDoesNotExistOnlyByAHomeThatCanTell(boolean isCutOff, int status) throws Exception {
+        cluster.list(channel(1));
+        cluster.stored.put(SegmentKey.of(0, 0, 0), INDEX);
+        cluster.areKeepersOutOfReach = isCutOff;
+
+        assertThat(cluster.get("live/9.ts").statusCode()).isEqualTo(status);
     }
 
     @Test
@@ -142,7 +191,7 @@ class OpenTitleTest {
         assertThat(open.currentIndex(new Patience(), false).index().files()).hasSize(504);
         assertThat(open.indexAge()).hasSeconds(30);
 
-        // As a publisher of 0.4.0 goes on, with no deltas.
+        // As a successor goes on that knows of no deltas.
         cluster.stored.put(newestWhole().getKey() + 1, INDEX);
         nowNs += Duration.ofSeconds(5).toNanos();
         assertThat(open.currentIndex(new Patience(), false).index().files()).isEmpty();
@@ -255,6 +304,7 @@ class OpenTitleTest {
     private static Contents reload(OpenTitle open) throws Unavailable, InterruptedException {
         Contents contents = open.currentIndex(new Patience(), false);
         open.requireUsefulPlaylists(new Caller("", 0));
+        open.requireRecentWord(new Caller("", 0));
         return contents;
     }
 

@@ -26,7 +26,7 @@ class ReloadersTest {
 
     @Test
     void oneThatHasLongBeenAwayStartsAfresh() {
-        reloaders.onFound(from("tv"), programme(1), RUNNING);
+        reloaders.onFound(from("tv"), programme(1), "", RUNNING);
         pass(35);
         assertThat(recalled("tv")).isEqualTo("1");
         assertThat(recalled("phone")).isEmpty();
@@ -36,11 +36,11 @@ class ReloadersTest {
 
     @Test
     void aProgrammeThatHasGoneOutlastsRetriesButNotAScriptThatKeepsAsking() {
-        reloaders.onFound(from("tv"), programme(1), RUNNING);
+        reloaders.onFound(from("tv"), programme(1), "", RUNNING);
         for (int retry = 0; retry < 3; retry++) {
             assertThat(recalled("tv")).isEqualTo("1");
             reloaders.onGone(from("tv"));
-            reloaders.onFound(from("tv"), programme(1), new Found.Nothing(""));
+            reloaders.onFound(from("tv"), programme(1), "", new Found.Nothing(""));
             pass(2);
         }
         assertThat(recalled("tv")).isEmpty();
@@ -50,7 +50,7 @@ class ReloadersTest {
     void itIsRememberedThroughARestartUnlessItHadLeft(@TempDir Path dir) throws Exception {
         Path file = Files.writeString(dir.resolve("players.json"), "[{\"damaged");
         reloaders = new Reloaders(file, () -> nowNs);
-        reloaders.onFound(from("tv"), programme(1), RUNNING);
+        reloaders.onFound(from("tv"), programme(1), "", RUNNING);
         reloaders.close();
         pass(60);
 
@@ -68,7 +68,7 @@ class ReloadersTest {
         Path file = dir.resolve("players.json");
         FileTime longAgo = FileTime.from(Instant.now().minusSeconds(600));
         Reloaders before = new Reloaders(file, () -> nowNs);
-        before.onFound(from("tv"), programme(1), RUNNING);
+        before.onFound(from("tv"), programme(1), "", RUNNING);
         before.close();
         Files.setLastModifiedTime(file, longAgo);
 
@@ -77,7 +77,7 @@ class ReloadersTest {
 
         for (int reload = 0; reload < 4; reload++) {
             pass(20);
-            before.onFound(from("tv"), programme(1), RUNNING);
+            before.onFound(from("tv"), programme(1), "", RUNNING);
         }
         before.close();
         reloaders = new Reloaders(file, () -> nowNs);

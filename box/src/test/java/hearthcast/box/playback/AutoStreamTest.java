@@ -3,17 +3,17 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.TrackLayout;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Framing;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveEnv;
-import hearthcast.server.publish.LiveStream;
 import hearthcast.server.source.SourceAccess;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
@@ -117,6 +117,38 @@ class AutoStreamTest {
         assertThat(chosen).hasSize(SEGMENTS + 1);
         assertThat(cluster.get(chosen.get(1)).body()).isEqualTo(files("v1/init_1.mp4", "v1/1.seg"));
         assertThat(cluster.get(chosen.get(2)).body()).isEqualTo(files("v0/init_0.mp4", "v0/2.seg"));
+    }
+
+    @Test
+    void soDoesOneThatIsInAPageAndItStillHasAChoice() throws Exception {
+        encode(MP4 + " -hls_flags omit_endlist");
+        for (int rung = 0; rung < 2; rung++) {
+            append("v" + rung + "/index.m3u8", "#EXT-X-PLAYLIST-TYPE:EVENT");
+        }
+        LiveStream stream = new LiveStream(folder.resolve("master.m3u8"), 60_000, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        for (int rung = 0; rung < 2; rung++) {
+            Path rungs = folder.resolve("v" + rung);
+            Files.copy(rungs.resolve("init_" + rung + ".mp4"), rungs.resolve("later.mp4"));
+            StringBuilder lines = new StringBuilder();
+            for (int n = SEGMENTS; n < 1800; n++) {
+                Files.createLink(rungs.resolve(n + ".seg"), rungs.resolve("3.seg"));
+                lines.append(n == 900 ? "#EXT-X-MAP:URI=\"later.mp4\"\n" : "");
+                lines.append("#EXT-X-VENDOR:" + "x".repeat(200) + "\n#EXTINF:1,\n" + n + ".seg\n");
+            }
+            append("v" + rung + "/index.m3u8", lines.toString().strip());
+        }
+        for (int poll = 1; poll < 10; poll++) {
+            stream.poll(cluster, 1_000_000 + 200L * poll);
+        }
+        cluster.isLate = AutoStreamTest::isShort;
+
+        List<String> chosen = links("tv/v0/hearthcast-auto-index.m3u8", "User-Agent", "ExoPlayer");
+
+        assertThat(chosen).hasSize(1800).allMatch(uri -> uri.contains("hearthcast-auto-"));
+        assertThat(cluster.get(chosen.get(1000)).body()).isEqualTo(files("v0/later.mp4", "v0/3.seg"));
+        assertThat(cluster.get(chosen.get(1001)).body()).isEqualTo(files("v1/later.mp4", "v1/3.seg"));
+        assertThat(cluster.get(chosen.get(801)).body()).isEqualTo(files("v1/init_1.mp4", "v1/3.seg"));
     }
 
     @Test

@@ -2,15 +2,15 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.Browser.State;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TitleIndex.Rung;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.Browser.State;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TitleIndex.Rung;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

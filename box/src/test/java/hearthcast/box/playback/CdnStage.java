@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveEnv;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;

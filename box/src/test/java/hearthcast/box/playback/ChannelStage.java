@@ -4,12 +4,12 @@ import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.Path;

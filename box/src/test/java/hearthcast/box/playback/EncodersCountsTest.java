@@ -2,7 +2,7 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.PlaylistLine;
+import hearthcast.client.index.PlaylistLine;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,7 +31,7 @@ class EncodersCountsTest extends ChannelStage {
     }
 
     @Test
-    void norDoesAWindowThatIsFull() throws Exception {
+    void norDoesAWindowThatIsInPages() throws Exception {
         int most = 50_000;
         for (int newest = most - 40; newest < most + 6; newest++) {
             encoder.write(newest + ".ts", "segment " + newest);
@@ -42,9 +42,8 @@ class EncodersCountsTest extends ChannelStage {
         String own = list(0, most + 5, "");
         awaitText("v.m3u8", (most + 5) + ".ts");
 
-        Map<String, String> listed = numbers(text("v.m3u8"));
-        assertThat(notices).anyMatch(notice -> notice.contains("slides from now on"));
-        assertThat(listed.size()).isEqualTo(most);
+        Map<String, String> listed = numbers(cluster.text("tv/v.m3u8"));
+        assertThat(listed.size()).isEqualTo(most + 6);
         assertThat(numbers(own).entrySet().containsAll(listed.entrySet())).isTrue();
     }
 

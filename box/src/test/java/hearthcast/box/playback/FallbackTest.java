@@ -7,7 +7,7 @@ import hearthcast.BadInput;
 import hearthcast.box.gateway.GatewayCounter;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.viewer.Refusal;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;

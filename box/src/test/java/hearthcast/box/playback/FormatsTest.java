@@ -8,14 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Ffmpeg;
 import hearthcast.client.hls.Initialization;
 import hearthcast.client.hls.Initialization.Stretch;
+import hearthcast.client.index.Ffmpeg;
 import hearthcast.core.catalog.Title;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Containers;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.Input;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

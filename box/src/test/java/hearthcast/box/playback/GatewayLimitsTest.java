@@ -3,13 +3,17 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.health.Subject;
+import hearthcast.client.health.Word;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.viewer.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +22,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -70,6 +77,61 @@ class GatewayLimitsTest {
         assertThat(cluster.asked.stream().filter(key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK))
                 .as("eight do not fit, so some were given up and fetched again")
                 .hasSizeGreaterThan(8);
+    }
+
+    @Test
+    void aLongRangeOutlastsAnOutageWithoutFallingSilent() throws Exception {
+        byte[] file = publish(2, SEGMENT_BYTES);
+        AtomicInteger tries = new AtomicInteger();
+        AtomicBoolean isOver = new AtomicBoolean();
+        // A request gives up at the second such refusal.
+        InputStream body =
+                rangeWhoseSecondSegmentIs(Refusal.UNAVAILABLE, () -> tries.incrementAndGet() <= 2 || !isOver.get());
+
+        // The last of these is sent only to break the silence.
+        byte[] before = body.readNBytes(SEGMENT_BYTES - 5);
+        isOver.set(true);
+        byte[] after = body.readNBytes(SEGMENT_BYTES + 5);
+
+        assertThat(before.length + after.length).isEqualTo(file.length);
+        assertThat(ByteBuffer.allocate(file.length).put(before).put(after).array())
+                .isEqualTo(file);
+    }
+
+    @Test
+    void aLongRangeThatCannotGoOnIsVisiblyCutAndItsRestRefused() throws Exception {
+        byte[] file = publish(2, SEGMENT_BYTES);
+
+        byte[] sent = rangeWhoseSecondSegmentIs(Refusal.REVOKED, () -> true).readAllBytes();
+
+        assertThat(sent).isEqualTo(Arrays.copyOf(file, SEGMENT_BYTES));
+        assertThat(head(ask("/show/all.ts", "Range: bytes=" + sent.length + "-")))
+                .contains("503 Service");
+    }
+
+    @Test
+    void playersThatAreTurnedAwayForWantOfRoomMakeTheHomeSaySo() throws Exception {
+        publish(1, 5);
+        cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK;
+        for (int i = 0; i < 2; i++) {
+            assertThat(cluster.played.experience().words()).isEmpty();
+            assertThat(head(ask("/show/all.ts"))).contains("503 Service");
+        }
+
+        assertThat(cluster.played.experience().words())
+                .map(packed -> Word.unpack(packed).orElseThrow())
+                .singleElement()
+                .matches(word -> word.failed() && word.subject().equals(Subject.PLAY));
+    }
+
+    private InputStream rangeWhoseSecondSegmentIs(Refusal refusal, BooleanSupplier lasts) throws IOException {
+        cluster.refusal = refusal;
+        cluster.refuses = key -> SegmentKey.track(key) == TrackLayout.FIRST_MEDIA_TRACK
+                && SegmentKey.sequence(key) == 1
+                && lasts.getAsBoolean();
+        InputStream answer = ask("/show/all.ts", "Range: bytes=0-");
+        assertThat(head(answer)).contains("206 Partial").contains("Length: " + 2 * SEGMENT_BYTES);
+        return answer;
     }
 
     @Test

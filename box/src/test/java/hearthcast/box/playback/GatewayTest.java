@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.box.gateway.GatewayCounter;
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;

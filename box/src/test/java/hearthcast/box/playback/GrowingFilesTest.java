@@ -5,10 +5,10 @@ import static hearthcast.server.source.Cdn.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.read.Input.Keys;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Input.Keys;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

@@ -6,21 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.origin.TermUnknown;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +33,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One publisher carries on another's programme, and alone keeps its numbers right. Encoders are called a, b and so on. */
 class HandoverTest extends ChannelStage {
     private static final Instant START = Instant.parse("2026-01-01T00:00:02Z");
+
+    private static final String[] BEFORE_THE_LEAP = {"a 900 0", "a 900 1", "a 900 2", "a 900 3", "a 900 4", "a 900 5"};
 
     private final LiveEnv env = new LiveEnv(() -> START.plusMillis(nowMs), Runnable::run);
 
@@ -133,8 +135,8 @@ class HandoverTest extends ChannelStage {
         publisher(next, "top.m3u8", false);
         pass(STEP_MS);
 
-        assertThat(index(current()).playlists().get("900.m3u8"))
-                .containsSubsequence("MEDIA-SEQUENCE:100005\n", "IV=0x" + "0".repeat(31) + "2", "900-2.m4s");
+        assertThat(cluster.text("tv/900.m3u8?hearthcast-programme=" + current().programme()))
+                .containsSubsequence("MEDIA-SEQUENCE:100010\n", "IV=0x" + "0".repeat(31) + "2", "900-2.m4s");
     }
 
     @Test
@@ -381,6 +383,31 @@ class HandoverTest extends ChannelStage {
                 .containsEntry(10L, seen("a", 10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, false", "top.m3u8, true", "top.mpd, false", "top.mpd, true"})
+    void aPublisherSendsAgainWhatOldDisksHaveLost(String manifest, boolean leaps) throws Exception {
+        encoder.window = 100;
+        encoder.isEvent = true;
+        LiveChannel channel = onAir(encoder, manifest, 6);
+        cluster.stored.keySet().removeIf(key -> SegmentKey.sequence(key) > 2);
+        cluster.crashedUnder = 0;
+        if (leaps) {
+            cluster.standBy(0);
+        }
+        encoder.segment(6, HIGH, LOW);
+        for (long untilMs = nowMs + 7_000; nowMs < untilMs; nowMs += STEP_MS) {
+            var _ = catchThrowableOfType(TermUnknown.class, () -> channel.poll(nowMs));
+        }
+        encode(7, HIGH, LOW);
+
+        assertThat(current().id()).isPositive();
+        assertThat(index(current()).keys(current().id())).allMatch(cluster.stored::containsKey);
+        List<String> uris =
+                List.copyOf(new FollowingPlayer(cluster, manifest).reload().values());
+        assertThat(uris).hasSize(8);
+        assertThat(cluster.text("tv/" + uris.get(4))).isEqualTo("a 900 4");
+    }
+
     @Test
     void aLeapNamesNoSegmentThatWasNeverStored() throws Exception {
         LiveChannel channel = onAir(encoder, "top.m3u8", 6);
@@ -486,7 +513,7 @@ class HandoverTest extends ChannelStage {
 
     @ParameterizedTest
     @CsvSource({"top.m3u8, false", "top.m3u8, true", "900.m3u8, false"})
-    void anEventThatLeaptHasItsStartAgainOnceItHasEnded(String manifest, boolean isRestarted) throws Exception {
+    void anEventThatLeaptHasAllThatWasOnAirInItsRecording(String manifest, boolean isRestarted) throws Exception {
         LiveChannel channel = leapInAnEvent(manifest);
         if (isRestarted) {
             running.clear();
@@ -500,20 +527,17 @@ class HandoverTest extends ChannelStage {
 
         assertThat(states).containsEntry(channel, State.ENDED);
         assertThat(index(leapt).hasEnded()).isTrue();
-        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0)).containsEntry(40L, seen("b", 40));
-        assertThat(index(current()).hasEnded()).isTrue();
-        assertThat(current().programme()).isNotEqualTo(leapt.programme());
+        assertThat(contents()).startsWith(BEFORE_THE_LEAP).containsSequence("a 900 5", "b 900 39", "b 900 40");
+        assertThat(current().id()).as("nothing is sent again").isEqualTo(leapt.id());
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"origins fail", "a file is gone", "the next event begins"})
     void aRecordingStaysUnlessAllOfItCanBeMadeAgain(String why) throws Exception {
-        LiveChannel channel = leapInAnEvent("top.m3u8");
-        Title leapt = current();
+        leaveAGap();
+        Title recorded = current();
         encoder.end(HIGH, LOW);
-        while (!index(leapt).hasEnded()) {
-            pass(STEP_MS);
-        }
+        LiveChannel channel = beginARemake();
         switch (why) {
             case "origins fail" -> cluster.failsToStore = key -> SegmentKey.sequence(key) == 20;
             case "a file is gone" -> Files.delete(encoder.folder.resolve("900-39.m4s"));
@@ -525,8 +549,8 @@ class HandoverTest extends ChannelStage {
         }
 
         assertThat(channel.poll(nowMs)).isEqualTo(State.ENDED);
-        assertThat(current().id()).isEqualTo(leapt.id());
-        assertThat(SegmentKey.title(cluster.stored.lastKey())).isEqualTo(leapt.id());
+        assertThat(current().id()).isEqualTo(recorded.id());
+        assertThat(SegmentKey.title(cluster.stored.lastKey())).isEqualTo(recorded.id());
     }
 
     @Test
@@ -551,90 +575,122 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a playlist's numbers have no holes, and may not go back",
-            withExceptions = AssertionError.class)
     void anEventThatLeaptHasItsStartWhileItRuns() throws Exception {
         leapInAnEvent("top.m3u8");
 
-        assertThat(window(current(), HIGH).firstEntry().getValue().content()).endsWith("900 0");
+        assertThat(contents()).startsWith(BEFORE_THE_LEAP);
     }
 
     @Test
-    void aRerunFinishesARemakeWhosePublisherDied() throws Exception {
-        leapInAnEvent("top.m3u8");
-        encoder.end(HIGH, LOW);
-        while (!index(current()).hasEnded()) {
-            pass(STEP_MS);
-        }
+    void aPlayerThatReloadsABareUrlIsNotSentBackByALeapAndThenGetsTheRecording() throws Exception {
+        encoder.window = 100;
+        onAir(encoder, "900.m3u8", 6);
+        cluster.get("tv/900.m3u8", "User-Agent", "Lavf/59");
         running.clear();
+        cluster.standBy(0);
+        cluster.crashedUnder = 0;
+        publisher(encoder, "900.m3u8", false);
+        encode(6, HIGH, LOW);
 
-        publisher(encoder, "top.m3u8", false);
-        pass(20_000);
-
-        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+        for (int reload = 0; reload < 2; reload++) {
+            assertThat(cluster.get("tv/900.m3u8", "User-Agent", "Lavf/59").body())
+                    .asString()
+                    .contains("900-6.m4s")
+                    .doesNotContain("900-5.m4s");
+        }
+        assertThat(cluster.text("tv/900.m3u8")).contains("900-0.m4s", "900-6.m4s");
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        assertThat(cluster.get("tv/900.m3u8", "User-Agent", "Lavf/59").body())
+                .asString()
+                .contains("900-0.m4s", "ENDLIST");
     }
 
     @ParameterizedTest
-    @CsvSource({"900-init.mp4, false", "900-init.mp4, true", "k.key, false", "k.key, true"})
-    void aRecordingStaysIfTheEncoderHasWrittenOverOneOfItsKeysOrMaps(String file, boolean isRerun) throws Exception {
-        leapInAnEvent("top.m3u8");
+    @ValueSource(strings = {"900-init.mp4", "k.key"})
+    void aRecordingStaysIfTheEncoderHasWrittenOverOneOfItsKeysOrMaps(String file) throws Exception {
+        leaveAGap();
         Path rung = encoder.folder.resolve("900.m3u8");
         String listed = Files.readString(rung) + "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n";
         encoder.write("k.key", "the first key...");
         for (int n = 41; n < 43; n++) {
-            encoder.write("900-" + n + ".m4s", "b 900 " + n);
+            encoder.write("900-" + n + ".m4s", "a 900 " + n);
             listed += "#EXT-X-DISCONTINUITY\n#EXTINF:2,\n900-" + n + ".m4s\n";
             encoder.write("900.m3u8", listed);
             pass(SEGMENT_MS);
             encoder.write(file, "the second one..");
         }
-        Title leapt = current();
+        Title recorded = current();
         encoder.end(HIGH, LOW);
-        while (!index(leapt).hasEnded()) {
-            pass(STEP_MS);
-        }
-        if (isRerun) {
-            running.clear();
-            publisher(encoder, "top.m3u8", false);
-        }
-
+        beginARemake();
         pass(20_000);
 
         assertThat(states).containsEntry(running.getLast(), State.ENDED);
-        assertThat(current().id()).isEqualTo(leapt.id());
+        assertThat(current().id()).isEqualTo(recorded.id());
         assertThat(notices.getLast()).contains("stays as it is");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a standby cannot tell a remake that has died from one that is under way",
-            withExceptions = AssertionError.class)
-    void aStandbyFinishesARemakeWhosePublisherDied() throws Exception {
+    void aStandbyEndsAnEventThatLeaptWithAllThatWasOnAir() throws Exception {
         leapInAnEvent("top.m3u8");
-        encoder.end(HIGH, LOW);
-        while (!index(current()).hasEnded()) {
-            pass(STEP_MS);
-        }
         running.clear();
-
+        encoder.end(HIGH, LOW);
         publisher(encoder, "top.m3u8", true);
         pass(20_000);
 
-        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+        assertThat(index(current()).hasEnded()).isTrue();
+        assertThat(contents()).startsWith(BEFORE_THE_LEAP).endsWith("b 900 39", "b 900 40");
     }
 
     @Test
     void aRemakeOutwaitsADeadRungOfLongSegments() throws Exception {
-        leapInAnEvent("top.m3u8");
+        leaveAGap();
         encoder.segment(41, HIGH);
         encoder.write(
                 "900.m3u8", Files.readString(encoder.folder.resolve("900.m3u8")).replace("2,\n900-41", "8,\n900-41"));
         encoder.end(HIGH);
-
+        beginARemake();
         pass(70_000);
 
-        assertThat(window(current(), HIGH)).containsEntry(0L, seen("b", 0));
+        assertThat(window(current(), HIGH)).containsEntry(2L, seen("a", 2));
+    }
+
+    /** In an event of 41 segments, all of which the encoder has by now. */
+    private void leaveAGap() throws IOException {
+        encoder.window = 100;
+        onAir(encoder, "top.m3u8", 2);
+        for (int segment = 2; segment <= 40; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        Files.delete(encoder.folder.resolve("900-2.m4s"));
+        pass(SEGMENT_MS);
+        encoder.write("900-2.m4s", "a 900 2");
+    }
+
+    /** Once the event has ended. */
+    private LiveChannel beginARemake() throws IOException {
+        while (!index(current()).hasEnded()) {
+            pass(STEP_MS);
+        }
+        running.clear();
+        LiveChannel again = publisher(encoder, "top.m3u8", false);
+        while (states.get(again) != State.PUBLISHING) {
+            assertThat(states.get(again)).isNotEqualTo(State.ENDED);
+            pass(STEP_MS);
+        }
+        return again;
+    }
+
+    /** What a new player gets of the top rung. */
+    private List<String> contents() throws Exception {
+        List<String> contents = new ArrayList<>();
+        for (String uri : cluster.text("tv/900.m3u8")
+                .lines()
+                .filter(line -> !line.startsWith("#"))
+                .toList()) {
+            contents.add(cluster.text("tv/" + uri));
+        }
+        return contents;
     }
 
     /** Onto encoder b, which lists all of it. */

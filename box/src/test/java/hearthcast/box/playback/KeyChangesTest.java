@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.Input.Flag;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.read.Input;
+import hearthcast.publisher.read.Input.Flag;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

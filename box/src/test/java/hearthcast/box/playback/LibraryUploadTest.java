@@ -2,10 +2,10 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.cli.LibraryUpload;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
-import hearthcast.server.publish.Stamps;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.ondemand.LibraryUpload;
+import hearthcast.publisher.ondemand.Stamps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,9 +5,9 @@ import static hearthcast.server.source.Cdn.ok;
 import static hearthcast.server.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.FallbackUrl;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.client.index.FallbackUrl;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -424,23 +424,12 @@ class LiveAdsTest extends CdnStage {
     }
 
     @Test
-    void anEventsWindowSlidesOnceAnIndexWouldGrowTooLarge(@TempDir Path folder) throws Exception {
-        overfillAnEvent(folder);
-
-        assertThat(playlist("v.m3u8"))
-                .contains("MEDIA-SEQUENCE:100\n", "\n100.ts", "\n299.ts")
-                .doesNotContain("EVENT", "DISCONTINUITY\n");
-        assertThat(notices).singleElement().asString().contains("slides from now on");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "one index holds the whole window, and must fit a small box",
-            withExceptions = AssertionError.class)
     void anEventOfAnyLengthHasItsStartWhileItRuns(@TempDir Path folder) throws Exception {
         overfillAnEvent(folder);
 
-        assertThat(playlist("v.m3u8")).contains("\n0.ts");
+        assertThat(cluster.text("tv/v.m3u8")).contains("EVENT", "\n0.ts", "\n150.ts", "\n299.ts");
+        assertThat(cluster.text("tv/150.ts")).isEqualTo("video 150");
+        assertThat(notices).isEmpty();
     }
 
     private void overfillAnEvent(Path folder) throws Exception {

@@ -3,7 +3,7 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Input;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
 import java.nio.charset.StandardCharsets;

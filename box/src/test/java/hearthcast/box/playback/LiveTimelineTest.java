@@ -7,15 +7,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.box.playback.SeenMpd.Listed;
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.Cdn.Ask;
 import hearthcast.server.source.Cdn.Reply;
@@ -512,7 +512,7 @@ class LiveTimelineTest {
     }
 
     @Test
-    void aWindowThatNeverSlidesDoesOnceAnIndexWouldGrowTooLarge() throws Exception {
+    void aWindowWithoutADepthNeverSlides() throws Exception {
         String rungs = IntStream.range(0, 250)
                 .mapToObj(n -> "<Representation id='" + n + "' bandwidth='9000'/>")
                 .collect(Collectors.joining());
@@ -524,8 +524,8 @@ class LiveTimelineTest {
         start("a", false);
         pass(220);
 
-        assertThat(seen().segments()).hasSizeBetween(95, 105);
-        assertThat(notices).singleElement().asString().contains("slides from now on");
+        assertThat(played("video")).hasSizeGreaterThan(110).startsWith("/a/video-99990.m4s");
+        assertThat(notices).isEmpty();
     }
 
     @Test

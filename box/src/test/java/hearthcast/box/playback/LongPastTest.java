@@ -3,12 +3,12 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;
@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event has run for minutes when its publisher starts, and all of it comes to be played. */
 class LongPastTest extends ChannelStage {
@@ -367,13 +366,12 @@ class LongPastTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "VLC stands still at a timeline that grows backwards",
-            withExceptions = AssertionError.class)
     void aRunningMpdHasWhatCameBeforeItsPublisher() throws Exception {
         joinADeepMpd(1000);
 
-        assertThat(timeline(2)).contains("0 s: a 900 0");
+        assertThat(timeline(2)).hasSize(100).startsWith("0 s: a 900 0");
+        assertThat(track(2)).hasSize(100);
+        assertInStep();
     }
 
     private LiveChannel joinADeepMpd(int depthS) throws IOException {

@@ -10,22 +10,25 @@ import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.directory.Played;
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.upload.Claim;
+import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionCatalogue;
+import hearthcast.publisher.upload.EditionFence;
+import hearthcast.publisher.upload.EditionStore;
+import hearthcast.publisher.upload.Stocktake;
+import hearthcast.publisher.upload.Superseded;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.control.Predecessor;
-import hearthcast.server.origin.Claim;
-import hearthcast.server.origin.Stocktake;
-import hearthcast.server.origin.Superseded;
-import hearthcast.server.origin.TermUnknown;
-import hearthcast.server.publish.Destination;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -53,7 +56,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */
-public final class MemoryCluster implements Destination, SegmentFetcher, AutoCloseable {
+public final class MemoryCluster
+        implements Destination, EditionCatalogue, EditionStore, EditionFence, SegmentFetcher, AutoCloseable {
     /** That of a box with 1 GB of memory. */
     private static final long HEAP_BYTES = 256 << 20;
 
@@ -71,6 +75,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
 
     public volatile Refusal refusal = Refusal.NO_CAPACITY;
     public volatile boolean areKeepersOutOfReach;
+    public volatile Refusal whyOutOfReach = Refusal.UNAVAILABLE;
     public volatile Duration needs = Duration.ZERO;
     public volatile int rungsDown;
     public volatile int retryAfterMs = 500;
@@ -137,6 +142,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         List.of(Browser.ORIGIN),
                         List.of("tv.home"),
+                        List.of(),
                         HEAP_BYTES),
                 this,
                 new Pilot(fallbacks::get, () -> isLeftOut, played));
@@ -178,6 +184,21 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     public String text(String path) throws IOException, InterruptedException {
         return new String(get(path).body(), StandardCharsets.UTF_8)
                 .replaceAll("(\\?|&|&amp;)hearthcast-edition=[0-9]+", "");
+    }
+
+    @Override
+    public EditionCatalogue catalogue() {
+        return this;
+    }
+
+    @Override
+    public EditionStore store() {
+        return this;
+    }
+
+    @Override
+    public EditionFence fence() {
+        return this;
     }
 
     @Override
@@ -338,7 +359,9 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public void list(Title title, Predecessor after) throws IOException {
         Title current = current(title.name());
-        if (current == null || current.id() != after.edition() || standbys(current.id()) > after.mostStandbys()) {
+        if (current == null
+                ? !after.equals(Predecessor.NONE)
+                : current.id() != after.edition() || standbys(current.id()) > after.mostStandbys()) {
             throw new Superseded();
         }
         list(title);
@@ -396,7 +419,7 @@ public final class MemoryCluster implements Destination, SegmentFetcher, AutoClo
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
         return areKeepersOutOfReach
-                ? CompletableFuture.failedFuture(new RefusedException(Refusal.UNAVAILABLE, 0))
+                ? CompletableFuture.failedFuture(new RefusedException(whyOutOfReach, 0))
                 : SegmentFetcher.super.fetchNewest(from, deadline);
     }
 

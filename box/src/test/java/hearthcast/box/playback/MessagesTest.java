@@ -5,17 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Samples;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.Input;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source's error message is no segment, though it comes with status 200 and is no text. */
 class MessagesTest extends CdnStage {
@@ -39,10 +37,37 @@ class MessagesTest extends CdnStage {
                 .hasMessageContainingAll("503.ts", "error message");
     }
 
-    @Test
-    @ExpectedToFail(value = "without the key, nothing tells it from a segment", withExceptions = AssertionError.class)
-    void soIsOneOfASizeThatASegmentCanHave() throws Exception {
-        oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(5).length, true);
+    @ParameterizedTest
+    @CsvSource({"5, true", "21, true", "5, false"})
+    void soIsOneOfASizeThatASegmentCanHave(int packets, boolean sizesVary) throws Exception {
+        oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(packets).length, sizesVary);
+    }
+
+    /** ffmpeg puts two seconds of silence in 14 packets. */
+    @ParameterizedTest
+    @CsvSource({"v.m3u8, 0.04, 3", "a.m3u8, 2, 14"})
+    void aSmallSegmentIsNoMessageIfItIsOneFrameOrSilence(String playlist, String seconds, int packets)
+            throws Exception {
+        String key = "#EXT-X-KEY:METHOD=AES-128,URI=\"skd://key\"\n";
+        cdn.script = ask -> switch (ask.name()) {
+            case "top.m3u8" -> ok("""
+                    #EXTM3U
+                    #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="a.m3u8"
+                    #EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO="a"
+                    v.m3u8
+                    """);
+            case "v.m3u8", "a.m3u8" ->
+                ok(window(0, WINDOW, key, n -> ask.name() + n + ".ts")
+                        .replace("2,\n" + playlist + "503.ts", seconds + ",\nsmall.ts"));
+            case "small.ts" -> ok(sealed(packets));
+            default -> ok(sealed(Integer.parseInt(ask.name().replaceAll(".*m3u8|\\.ts", ""))));
+        };
+        start("/top.m3u8");
+        run(12);
+
+        assertThat(playlist(playlist)).contains("small.ts").doesNotContain("#EXT-X-GAP");
+        assertThat(new Edition(new Input(List.of(cdn.url("/top.m3u8").toString()), cdn.access())).segments())
+                .isEqualTo(1 + 2 * WINDOW);
     }
 
     @ParameterizedTest

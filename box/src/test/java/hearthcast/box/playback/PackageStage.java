@@ -1,9 +1,9 @@
 package hearthcast.box.playback;
 
 import hearthcast.core.catalog.Title;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
-import hearthcast.server.publish.Input;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;

@@ -2,8 +2,8 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;

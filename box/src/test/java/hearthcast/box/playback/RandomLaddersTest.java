@@ -3,12 +3,12 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Browser;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Browser;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

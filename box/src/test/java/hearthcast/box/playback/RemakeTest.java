@@ -2,9 +2,9 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.util.List;

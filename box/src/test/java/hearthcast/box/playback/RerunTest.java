@@ -3,13 +3,13 @@ package hearthcast.box.playback;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -17,6 +17,12 @@ final class ScriptedEncoder {
     /** Its segments have no timestamps, so only dates can show that its rungs are in step. */
     boolean isDated;
 
+    /** Whether its manifests promise to keep all that they list. */
+    boolean isEvent;
+
+    /** Before each segment of a playlist. */
+    String tags = "";
+
     private String run;
     private Instant started = Instant.parse("2026-01-01T00:00:00Z");
     private long writes;
@@ -49,22 +55,24 @@ final class ScriptedEncoder {
             StringBuilder text = new StringBuilder(
                     "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-MAP:URI=\"%d-init.mp4\"\n"
                             .formatted(first, rung));
+            text.append(isEvent ? "#EXT-X-PLAYLIST-TYPE:EVENT\n" : "");
             text.append(isDated ? "#EXT-X-PROGRAM-DATE-TIME:" + started.plusSeconds(2L * first) + "\n" : "");
             for (int listed = first; listed <= number; listed++) {
-                text.append("#EXTINF:2,\n%d-%d.m4s\n".formatted(rung, listed));
+                text.append(tags).append("#EXTINF:2,\n%d-%d.m4s\n".formatted(rung, listed));
             }
             write(rung + ".m3u8", text.toString());
             representations.append("<Representation id='%d' bandwidth='%d000'/>".formatted(rung, rung));
         }
         write("top.mpd", """
-                <MPD type='dynamic' availabilityStartTime='%s' minimumUpdatePeriod='PT2S' timeShiftBufferDepth='PT8S'>
+                <MPD type='dynamic' availabilityStartTime='%s' minimumUpdatePeriod='PT2S' timeShiftBufferDepth='PT%dS'>
                   <Period id='p'><AdaptationSet contentType='video'>
                     <SegmentTemplate startNumber='%d' initialization='$RepresentationID$-init.mp4' media='$RepresentationID$-$Number$.m4s'>
                       <SegmentTimeline><S t='%d' d='2' r='%d'/></SegmentTimeline>
                     </SegmentTemplate>%s
                   </AdaptationSet></Period>
                 </MPD>
-                """.formatted(started, first, 2 * first, number - first, representations));
+                """.formatted(
+                        started, isEvent ? 86_400 : 8, first, 2 * first, number - first, representations));
     }
 
     void end(int... rungs) throws IOException {

@@ -3,9 +3,9 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.SourceAccess;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;

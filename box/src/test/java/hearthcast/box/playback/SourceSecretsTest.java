@@ -9,15 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.Input.Flag;
-import hearthcast.server.publish.Input.Keys;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.read.Input;
+import hearthcast.publisher.read.Input.Flag;
+import hearthcast.publisher.read.Input.Keys;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.HttpSource;
 import hearthcast.server.source.SourceAccess;
@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No token of the publisher's, and no key that it guards, reaches a home unless the operator says so. */
 class SourceSecretsTest extends PackageStage {
@@ -455,19 +454,53 @@ class SourceSecretsTest extends PackageStage {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like an id that chooses the file", withExceptions = AssertionError.class)
     void norDoesAShortOneWithoutWhichTheSourceHidesItsFiles() throws Exception {
         publishBehind404("sesame");
 
         assertThat(whatHomesGet()).doesNotContain("sesame");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"<html><body>Please log in</body></html>", "{\"error\": 7}", "denied", ""})
+    void norDoesOneWithoutWhichItAnswersWithAPage(String page) throws Exception {
+        publishBehind("sesame", ok(page));
+
+        assertThat(whatHomesGet()).contains("ad-french").doesNotContain("sesame");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sesame, ad-sesame", "sesame, adsesame1", "sesame, c2VzYW1l", "pear, ad-pear", "sesame, 736573616D65"})
+    void norDoesAFolderThatTheOperatorCallsSecret(String word, String id) throws Exception {
+        serve(playlist("#EXT-X-DATERANGE:ID=\"" + id + "\"\n#EXT-X-DATERANGE:ID=\"ad-french\"\n", "a.ts"));
+        for (Set<Flag> flags : List.of(Set.<Flag>of(), Set.of(Flag.PUBLIC_URLS))) {
+            Input input = input("/" + word + "/v.m3u8", Keys.OPEN_FILES, flags).withSecretWords(List.of(word));
+            publish(new Edition(input));
+            assertThat(whatHomesGet()).contains("ad-french").doesNotContain(id);
+            new LiveStream(input, 0, _ -> {}).start(cluster, "tv", 0);
+            assertThat(whatHomesGet()).contains("ad-french").doesNotContain(id);
+        }
+    }
+
+    @Test
+    void aSecretThatPlayersWouldNeedIsRefused() {
+        serve(playlist("", "sesame/a.ts"));
+        Input input = input("/v.m3u8", Keys.OPEN_FILES, Set.of(Flag.PUBLIC_URLS));
+
+        assertThatThrownBy(() -> new Edition(input.withSecretWords(List.of("sesame"))))
+                .hasMessageContaining("repeats a credential");
+        assertThatThrownBy(() -> input.withSecretWords(List.of("abc"))).hasMessageContaining("4 characters");
+    }
+
     private void publishBehind404(String token) throws Exception {
+        publishBehind(token, status(404));
+    }
+
+    private void publishBehind(String token, Cdn.Reply toStrangers) throws Exception {
         serve(playlist(
                 "#EXT-X-DATERANGE:ID=\"ad-" + token + "\"\n#EXT-X-DATERANGE:ID=\"ad-french\"\n",
                 "a.ts?lang=french&s=" + token));
         var open = cdn.script;
-        cdn.script = ask -> ask.name().equals("v.m3u8") || ask.query().contains(token) ? open.apply(ask) : status(404);
+        cdn.script = ask -> ask.name().equals("v.m3u8") || ask.query().contains(token) ? open.apply(ask) : toStrangers;
         publish(new Edition(input("/v.m3u8")));
     }
 

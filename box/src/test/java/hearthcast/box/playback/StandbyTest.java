@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
-import hearthcast.server.origin.TermUnknown;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveChannel.State;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.channel.LiveChannel.State;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.read.Input;
+import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a waiting publisher may take from its encoder, and which faults a publisher outlasts. */
 class StandbyTest extends ChannelStage {
@@ -205,9 +205,6 @@ class StandbyTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it lists its new programme whatever has the name by then",
-            withExceptions = AssertionError.class)
     void aStandbyReplacesNoChannelThatStartedWhileItSentItsFirstWindow() throws Exception {
         encoder.segment(0, HIGH, LOW);
         Title first = new LiveStream(encoder.folder.resolve("top.m3u8"), 0, notices::add).start(cluster, "tv", nowMs);
@@ -218,6 +215,8 @@ class StandbyTest extends ChannelStage {
         pass(6_000);
 
         assertThat(cluster.current("tv").programme()).isEqualTo(first.programme());
+        assertThat(states.values()).containsExactly(State.STANDING_BY);
+        assertThat(cluster.stored.keySet()).allMatch(key -> SegmentKey.title(key) == first.id());
     }
 
     @Test
@@ -376,16 +375,14 @@ class StandbyTest extends ChannelStage {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a file without framing looks finished, and the next is on the track",
-            withExceptions = AssertionError.class)
-    void whatAFileGainsAfterTheNextWasTakenIsOnItsTrack() throws Exception {
+    void whatAFileGainsAfterTheNextWasTakenNeverLandsAmongLaterSegments() throws Exception {
         start(encoder, "top.m3u8", false);
         encodeFrom(0, 3);
         grow("900-1.m4s");
-        encodeFrom(3, 6);
+        encodeFrom(3, 7);
 
-        assertThat(String.join("", track(2).values())).contains("a 900 1+a 900 2");
+        assertThat(track(2).values()).startsWith("a 900 0", "a 900 1", "a 900 2", "a 900 3", "a 900 4", "a 900 5");
+        assertThat(cluster.text("tv/900-1.m4s")).isEqualTo("a 900 1+");
     }
 
     private void grow(String file) throws IOException {

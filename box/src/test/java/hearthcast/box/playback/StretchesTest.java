@@ -2,25 +2,31 @@ package hearthcast.box.playback;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.hls.Initialization;
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.hls.PlayingOrder;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
-import hearthcast.server.publish.Edition;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.ondemand.TitleMigration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The library gives each segment of a rendition the initialisation that its manifest names for it. */
 class StretchesTest extends PackageStage {
@@ -161,14 +167,117 @@ class StretchesTest extends PackageStage {
         assertThat(stretches(title, 2)).containsExactly("A1", "B1");
     }
 
+    /** Each has a segment twice: in two periods, in one list, under a template with no number, or on two rungs. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            <Period duration='PT2S'>[<SegmentTemplate duration='2' initialization='A.mp4' media='$Number$.mp4'/>]</Period>\
+            <Period duration='PT2S'>[<SegmentTemplate duration='2' initialization='B.mp4' media='$Number$.mp4'/>]</Period> | 2 | A1 B1
+            <Period duration='PT6S'>[<SegmentList duration='2'><Initialization sourceURL='A.mp4'/>\
+            <SegmentURL media='1.mp4'/><SegmentURL media='2.mp4'/><SegmentURL media='2.mp4'/></SegmentList>]</Period> | 2 | A122
+            <Period duration='PT4S'>[<SegmentTemplate duration='2' initialization='A.mp4' media='1.mp4'/>]</Period> | 2 | A11
+            <Period duration='PT4S'>[<SegmentList duration='2'><Initialization sourceURL='A.mp4'/>\
+            <SegmentURL media='1.mp4'/><SegmentURL media='2.mp4'/></SegmentList></Representation><Representation id='w'>\
+            <SegmentList duration='2'><Initialization sourceURL='B.mp4'/>\
+            <SegmentURL media='3.mp4'/><SegmentURL media='2.mp4'/></SegmentList>]</Period> | 3 | B32
+            """)
+    void anEarlierTitleWhoseMpdRepeatsASegmentIsRefusedUntilItIsMigrated(String periods, int track, String played)
+            throws Exception {
+        String mpd = periods.replace("[", "<AdaptationSet><Representation id='v'>")
+                .replace("]", "</Representation></AdaptationSet>");
+        Title title = publish(new Edition(write("m.mpd", "<MPD>" + mpd + "</MPD>")));
+        String atGateway = cluster.text("show/m.mpd");
+        age(title, Map.of());
+        DurableFiles.deleteTree(folder);
+
+        assertThatThrownBy(() -> stretches(title, track)).hasMessageContaining("migrate --titles");
+        assertThatThrownBy(() -> PlayingOrder.of(title, track, cluster.stored::get))
+                .hasMessageContaining("migrate --titles");
+        assertThat(Initialization.of(title, 2, cluster.stored::get)).asString().isEqualTo("A");
+
+        assertThat(migrate()).isTrue();
+        assertThat(stretches(cluster.current("show"), track)).containsExactly(played.split(" "));
+        assertThat(cluster.text("show/m.mpd")).isEqualTo(atGateway);
+        assertThat(migrate()).as("again").isFalse();
+    }
+
+    /** Periods of random lengths share a template. Whatever the library does not refuse, it plays as a new edition is played. */
     @Test
-    @ExpectedToFail(value = "the library cannot list an MPD's segments", withExceptions = AssertionError.class)
-    void anEarlierTitleWithNoStoredOrderPlaysAsItsMpdDoes() throws Exception {
+    void anEarlierTitleIsRefusedJustWhenItsPeriodsOverlap() throws Exception {
+        Random random = new Random(7);
+        for (int number = 0; number < 20; number++) {
+            write(number + ".mp4", number + ",");
+        }
+        for (int round = 0; round < 60; round++) {
+            StringBuilder mpd = new StringBuilder("<MPD>");
+            boolean overlaps = false;
+            int form = random.nextInt(3);
+            for (int period = 0, next = 2, startS = 0; period < 3; period++) {
+                int count = 1 + random.nextInt(3);
+                int first = period == 0 ? next : next - 1 + Math.min(random.nextInt(6), 1 + random.nextInt(2));
+                overlaps |= first < next;
+                String timeline = "><SegmentTimeline><S t='%d' d='1' r='%d'/></SegmentTimeline></SegmentTemplate>"
+                        .formatted(first, count - 1);
+                mpd.append("<Period start='PT%dS' %s><AdaptationSet><Representation id='v'>"
+                                .formatted(
+                                        startS,
+                                        period == 2 || random.nextBoolean() ? "duration='PT" + count + "S'" : ""))
+                        .append(
+                                "<SegmentTemplate initialization='%c.mp4' startNumber='%d' presentationTimeOffset='%<d' "
+                                        .formatted('A' + period, first))
+                        .append(form == 0 ? "media='$Time$.mp4'" : "media='$Number$.mp4'")
+                        .append(form == 2 ? " duration='1'/>" : timeline)
+                        .append("</Representation></AdaptationSet></Period>");
+                next = first + count;
+                startS += count;
+            }
+            cluster.titles.clear();
+            Title title = publish(new Edition(write("m.mpd", mpd + "</MPD>")));
+            List<String> stated = stretches(title, 2);
+            age(title, Map.of());
+
+            if (overlaps) {
+                assertThatThrownBy(() -> stretches(title, 2), "%s", mpd).hasMessageContaining("migrate --titles");
+            } else {
+                assertThat(stretches(title, 2)).as("%s", mpd).isEqualTo(stated);
+            }
+        }
+    }
+
+    @Test
+    void soIsOneWhosePlaylistsDisagree() throws Exception {
+        write("lo.m3u8", playlist(map("A"), "1.mp4", "2.mp4", "1.mp4"));
+        write(
+                "hi.m3u8",
+                playlist("#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n" + map("B"), "1.mp4", "2.mp4", "3.mp4"));
+        write("k.key", "0123456789abcdef");
+        Title title = publish(new Edition(write("top.m3u8", master("lo.m3u8", "hi.m3u8"))));
+        age(title, Map.of());
+
+        assertThatThrownBy(() -> stretches(title, 2)).hasMessageContaining("migrate --titles");
+        assertThat(migrate()).isTrue();
+        assertThat(stretches(cluster.current("show"), 2)).containsExactly("A121");
+        assertThat(cluster.text("show/k.key")).isEqualTo("0123456789abcdef");
+    }
+
+    @Test
+    void aMigrationLeavesATitleThatLacksASegmentOrWasReplacedMeanwhile() throws Exception {
         String template = "<SegmentTemplate duration='2' initialization='%s.mp4' media='$Number$.mp4'/>";
         Title title = publishPeriods(template.formatted("A"), template.formatted("B"));
         age(title, Map.of());
+        byte[] lost = cluster.stored.remove(SegmentKey.of(title.id(), 2, 0));
 
-        assertThat(stretches(title, 2)).containsExactly("A1", "B1");
+        assertThatThrownBy(this::migrate).hasMessageContaining("1.mp4");
+        assertThat(cluster.current("show").id()).isEqualTo(title.id());
+
+        cluster.stored.put(SegmentKey.of(title.id(), 2, 0), lost);
+        cluster.guard = _ -> cluster.titles.remove("show");
+        assertThat(migrate()).isFalse();
+        assertThat(cluster.titles).isEmpty();
+    }
+
+    private boolean migrate() throws Exception {
+        return new TitleMigration(cluster, new EditionUpload(cluster, (_, _) -> {}), folder)
+                .run(cluster.current("show"));
     }
 
     @Test

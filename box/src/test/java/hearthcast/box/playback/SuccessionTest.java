@@ -4,13 +4,13 @@ import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.Piece;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveChannel;
-import hearthcast.server.publish.LiveEnv;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.Cdn;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,7 +31,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Players get what the encoder made, once and in step, however its playlists reach whichever publisher. */
 class SuccessionTest extends ChannelStage {
@@ -120,13 +120,18 @@ class SuccessionTest extends ChannelStage {
                         IntStream.range(0, 20).mapToObj(n -> "s" + n).toList());
     }
 
-    @Test
-    @ExpectedToFail(value = "no playlist that the publisher gets names it", withExceptions = AssertionError.class)
-    void aRunsLastSegmentIsPlayedThoughEveryLookMeetsAMirrorThatLags() throws Exception {
+    /** No mirror has lagged before. One lists the run's last segment only once another has shown the restart, or never does. */
+    @ParameterizedTest
+    @CsvSource({"2, s0 s1 s2 s3 s4 s5 s6 s7 s8", "3, s0 s1 s2 s3 s4 s5 s6 s7 s8", "1000, s0 s1 s2 s3 s4 s6 s7 s8"})
+    void aRunsLastSegmentIsPlayedIfAMirrorNamesItAndTheBreakIsMarkedInAnyCase(int lookThatLags, String expected)
+            throws Exception {
+        AtomicInteger looksSinceRestart = new AtomicInteger();
         cdn.script = ask -> Cdn.ok(
                 ask.name().endsWith(".ts")
                         ? Cdn.media(ask.name().replace(".ts", ""))
-                        : playlist(0, newest < 6 ? 0 : 6, newest == 5 ? 4 : newest, n -> "s" + n));
+                        : newest == 6 && looksSinceRestart.incrementAndGet() == lookThatLags
+                                ? playlist(0, 0, 5, n -> "s" + n)
+                                : playlist(0, newest < 6 ? 0 : 6, newest == 5 ? 4 : newest, n -> "s" + n));
         replacePublisher(
                 new Input(List.of(cdn.url("/v.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS), false);
         NavigableMap<Long, String> played = new TreeMap<>();
@@ -135,7 +140,9 @@ class SuccessionTest extends ChannelStage {
             play(played);
         }
 
-        assertThat(played.values()).contains("s5");
+        assertThat(played.values()).containsExactly(expected.split(" "));
+        assertThat(window("v.m3u8").values())
+                .allMatch(one -> one.discontinuities == (one.content.compareTo("s6") < 0 ? 0 : 1));
     }
 
     @Test

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
-import hearthcast.client.hls.Ffmpeg;
-import hearthcast.client.hls.PlaylistLine;
-import hearthcast.server.publish.Edition;
-import hearthcast.server.publish.EditionUpload;
-import hearthcast.server.publish.Input;
-import hearthcast.server.publish.LiveStream;
+import hearthcast.client.index.Ffmpeg;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.publisher.channel.LiveStream;
+import hearthcast.publisher.ondemand.Edition;
+import hearthcast.publisher.ondemand.EditionUpload;
+import hearthcast.publisher.read.Input;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
  * @param problems empty while it is healthy
  */
 public record ServerStatus(List<String> problems, List<Sample> samples) {
+    /** A gauge that servers before 0.7.0 lack. */
+    public static final String TAKES_PARITY = "takes_parity";
+
     private static final Pattern NOT_AT_WORK = Pattern.compile("^(start|directory|replica|ring-\\d+):");
 
     public ServerStatus {

@@ -75,7 +75,7 @@ public record ClusterSpec(
     }
 
     /** How many ports it takes from {@link Server#port} on. */
-    int shards(Server server) {
+    public int shards(Server server) {
         return server.role() == Role.SCHEDULER
                 ? regions.get(regionIndex(server.region())).shardsPerScheduler()
                 : 1;

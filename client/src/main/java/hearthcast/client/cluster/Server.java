@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.protocol.Address;
 import hearthcast.transport.net.Addresses;
-import hearthcast.transport.net.DatagramSocket;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -97,9 +96,11 @@ public record Server(
         return Hosts.resolve(host, onPort);
     }
 
-    /** Where to bind a port that only servers and operators use. */
+    /** Where to bind a port that only servers and operators use. All addresses include those of the family that it is called by. */
     public InetSocketAddress listenPrivatelyAt(int onPort) {
-        return Hosts.resolve(bind.isEmpty() ? host : bind, onPort);
+        boolean needsIpv6 =
+                bind.equals("0.0.0.0") && Hosts.lookUp(host).stream().limit(1).anyMatch(Inet6Address.class::isInstance);
+        return Hosts.resolve(needsIpv6 ? "::" : bind.isEmpty() ? host : bind, onPort);
     }
 
     /** Where to bind a port that homes use. One socket can serve both IPv4 and IPv6 only on all addresses. */
@@ -110,16 +111,6 @@ public record Server(
                 .distinct()
                 .count();
         return families > 1 ? Hosts.resolve("::", onPort) : listenPrivatelyAt(onPort);
-    }
-
-    /** Makes a socket answer from the addresses that homes were given. May block. */
-    public DatagramSocket answering(DatagramSocket socket) {
-        hosts().stream()
-                .flatMap(each -> Hosts.lookUp(each).stream())
-                .toList()
-                .reversed()
-                .forEach(socket::sendFrom);
-        return socket;
     }
 
     /** The first IPv4 and the first IPv6 address among its hosts, given the addresses of those that are names. */

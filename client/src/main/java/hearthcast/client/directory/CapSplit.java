@@ -250,6 +250,15 @@ public record CapSplit(
                         .raised();
     }
 
+    /** Holds all of the origins' part for a sender that is not listed, until it {@link #hasLeft}. */
+    public CapSplit heldForLeaver(String sender, long version) {
+        Map<String, Share> left = new HashMap<>(leavers);
+        left.put(sender, new Share(0, ofOrigins() + left.getOrDefault(sender, Share.none(0)).held, version));
+        return new CapSplit(bytesPerS, shares, directory, tenures, seats, needs, surpluses, left, termsVersion)
+                .onNewTerms(version)
+                .lowered(version);
+    }
+
     /** The operator's word that no retired origin runs. */
     public CapSplit withRetiredStopped() {
         return withEach(tenure -> tenure.retired() ? tenure.with(Presence.STOPPED) : tenure);
@@ -578,12 +587,20 @@ public record CapSplit(
     }
 
     private long usual(String supplier) {
-        long schedulers = directory.size() - 1L;
-        long percent = bytesPerS / 100 * CONTROL_DIVISOR / (schedulers * CONTROL_DIVISOR + ClusterSpec.REPLICAS);
-        long ofScheduler = Math.max(percent * USUAL_PERCENT, Math.min(percent * MOST_PERCENT, PAGE_BYTES));
+        long ofScheduler = partOfScheduler(bytesPerS, directory.size() - 1L);
         return supplier.equals(CONTROL)
                 ? ClusterSpec.REPLICAS * Math.max(LEAST_OF_CONTROL_REPLICA, ofScheduler / CONTROL_DIVISOR)
                 : Math.max(LEAST_OF_SCHEDULER, ofScheduler);
+    }
+
+    /** What each of so many schedulers is given for the directory. */
+    public static long usualOfScheduler(long capBytesPerS, int schedulers) {
+        return Math.max(LEAST_OF_SCHEDULER, partOfScheduler(capBytesPerS, schedulers));
+    }
+
+    private static long partOfScheduler(long capBytesPerS, long schedulers) {
+        long percent = capBytesPerS / 100 * CONTROL_DIVISOR / (schedulers * CONTROL_DIVISOR + ClusterSpec.REPLICAS);
+        return Math.max(percent * USUAL_PERCENT, Math.min(percent * MOST_PERCENT, PAGE_BYTES));
     }
 
     private static long held(Collection<Share> some) {

@@ -8,6 +8,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.common.io.Json;
+import hearthcast.common.io.Sha256;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -22,6 +23,9 @@ import tools.jackson.core.JacksonException;
 
 /** Takes a directory from a server, trusting nothing but control's signature. */
 public final class DirectoryFetcher {
+    /** A poll's parameter, by which a home that has no key says that control does not answer. It is the hash of the enrolment token. */
+    public static final String UNENROLLED = "unenrolled";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
     private static final int MAX_REPLY_BYTES = 8 << 20;
 
@@ -46,9 +50,11 @@ public final class DirectoryFetcher {
         return complete(poll(source, known, 0, 0), source, known);
     }
 
-    /** Where the source's directory says that control is. */
-    public List<URI> controls(URI source) throws IOException {
-        byte[] signed = excerpt(source, null, "").offer().head();
+    /** Where the source's directory says that control is, for a home that has failed to enrol with this token. */
+    public List<URI> controls(URI source, String token) throws IOException {
+        byte[] signed = excerpt(source, null, "&" + UNENROLLED + "=" + AdminClient.encode(Sha256.ofToken(token)))
+                .offer()
+                .head();
         String servers = DirectoryRoot.verify(signed, trust.now()).servers();
         return Part.fetchPlain(servers, partsForHome(source, Urgency.FIRST), DirectoryRoot.Whereabouts.class)
                 .value()

@@ -3,7 +3,7 @@ package hearthcast.client.directory;
 import hearthcast.client.cluster.ServerLayout;
 import hearthcast.client.directory.DirectoryRoot.LatelyRevoked;
 import hearthcast.client.directory.DirectoryRoot.Whereabouts;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;

@@ -78,7 +78,7 @@ public record ExcerptQuery(
         return wanted.size() + stale.size() >= MOST_PLACES;
     }
 
-    String inQuery() {
+    public String inQuery() {
         if (equals(NOTHING)) {
             return "";
         }

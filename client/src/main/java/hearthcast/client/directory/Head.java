@@ -13,7 +13,7 @@ import java.util.Map;
 import tools.jackson.core.JacksonException;
 
 /**
- * The signed top of one version of the directory, as servers and homes up to 0.4.0 get it. It names all other parts by SHA-256,
+ * The signed top of one version of the directory, as servers get it, and homes up to 0.4.0 stored it. It names all other parts by SHA-256,
  * so anyone may pass them on.
  *
  * @param sources where each region's homes fetch the directory

@@ -21,14 +21,13 @@ final class HeardReports {
         sinceNs = nowNs;
     }
 
-    /** @param number 0 from a home that does not number its reports, and repeats none */
-    synchronized boolean isNew(long home, long number, long ageMs, long nowNs) {
-        if (number <= 0) {
-            return true;
-        } else if (ageMs > (nowNs - startedNs) / 1_000_000) {
-            // An earlier start may have counted it, and savings are better understated.
-            return false;
-        } else if (nowNs - sinceNs > KEPT.toNanos()) {
+    /** Whether an earlier start may have counted a report of this age. */
+    boolean wasSentBeforeStart(long ageMs, long nowNs) {
+        return ageMs > (nowNs - startedNs) / 1_000_000;
+    }
+
+    synchronized boolean isNew(long home, long number, long nowNs) {
+        if (nowNs - sinceNs > KEPT.toNanos()) {
             earlier = latest;
             latest = new Long2LongHashMap(0);
             sinceNs = nowNs;

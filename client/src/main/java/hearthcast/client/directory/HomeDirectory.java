@@ -8,6 +8,8 @@ import hearthcast.client.cluster.TrustStore;
 import hearthcast.client.directory.DirectoryRoot.Whereabouts;
 import hearthcast.client.directory.PollTimer.Demand;
 import hearthcast.client.directory.TitleWishes.Batch;
+import hearthcast.client.health.Experience;
+import hearthcast.client.health.Subject;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
@@ -26,6 +28,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +39,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +70,9 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     private final int region;
     private final Played played = new Played();
-    private final Doubts doubts = new Doubts();
+    private final Experience experience = played.experience();
+    private volatile Consumer<List<Subject>> retester = _ -> {};
+    private final PollTriggers doubts = new PollTriggers();
     private final Revocation revocation;
     private volatile @Nullable Credentials me;
     private volatile @Nullable Credentials watchesAs;
@@ -136,6 +142,11 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     /** What this home has played. Schedulers are told from the first {@link #reportAs} on. */
     public Played played() {
         return played;
+    }
+
+    /** Servers that have failed are tried again at the pace of reports, so a larger fleet does that no more often. */
+    public void retestWith(Consumer<List<Subject>> task) {
+        retester = task;
     }
 
     public void reportAs(Credentials current) {
@@ -496,6 +507,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
             ExcerptReply reply = pull(address, wished.query(), false);
             if (reply != null) {
                 lastAnswered = address;
+                subject(source).ifPresentOrElse(experience::onServed, experience::onHeard);
                 if (reply.offer().calendarMs() != 0) {
                     calendar = new Reckoning(Instant.ofEpochMilli(reply.offer().calendarMs()));
                 }
@@ -507,7 +519,21 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
                 return reply;
             }
         }
+        subject(source).ifPresent(experience::onAsked);
         return null;
+    }
+
+    /** Empty but for the schedulers of the home's own region. */
+    private Optional<Subject> subject(URI source) {
+        Whereabouts known = whereabouts();
+        int place = known == null || region >= known.sources().size()
+                ? -1
+                : known.sources().get(region).indexOf(source);
+        return place < 0
+                ? Optional.empty()
+                : Optional.of(new Subject(
+                        Subject.Service.DIRECTORY,
+                        topology().regions().get(region).shards().get(place)));
     }
 
     /** False if the source has failed. */
@@ -516,12 +542,17 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         if (current == null) {
             return true;
         }
+        List<Subject> retests = experience.takeRetests();
+        if (!retests.isEmpty()) {
+            retester.accept(retests);
+        }
         synchronized (reporting) {
             if (hasPolled) {
                 revocation.review(current.id(), listing(), client, source);
                 played.repeatAll(client, current, Thread::startVirtualThread);
             }
-            return !(hasPolled || played.hasNews()) || played.tell(client, source, current, listing());
+            return !(hasPolled || played.hasNews() || experience.hasNews())
+                    || played.tell(client, source, current, listing());
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * What a home needs of one edition. Its popularity is left out, since that changes every day for all of them. Control and
- * schedulers each pack it, and must get the same bytes: a new field needs a new format of the {@link DirectoryRoot}.
+ * schedulers each pack it, and must get the same bytes: a new field goes last, and only into titles that use it.
  *
  * @param isReplaced whether it is kept only for players to finish
  * @param fallback empty if it has none
@@ -34,6 +34,9 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                 .number(title.programme());
         out.flag(isReplaced).text(fallback).number(predecessors.size());
         predecessors.forEach(out::number);
+        if (title.parity()) {
+            out.flag(true);
+        }
         return out.toBytes();
     }
 
@@ -68,7 +71,7 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
             for (int left = in.count(); left > 0; left--) {
                 predecessors.add(in.integer());
             }
-            return new ListedTitle(title, isReplaced, fallback, predecessors);
+            return new ListedTitle(title.withParity(in.hasMore() && in.flag()), isReplaced, fallback, predecessors);
         } catch (Rejected e) {
             throw new UncheckedIOException(e);
         }

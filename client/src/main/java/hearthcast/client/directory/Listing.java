@@ -2,7 +2,7 @@ package hearthcast.client.directory;
 
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.ServerLayout;
-import hearthcast.client.hls.FallbackUrl;
+import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
+import hearthcast.client.health.Experience;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
+import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
@@ -44,6 +46,9 @@ public final class Played {
     /** A scheduler's counter of {@link Count#HANDOVERS}. */
     public static final String HANDOVERS = "scheduler_fallback_handovers";
 
+    /** Ends the names of the counters of what homes have played and may or may not be in the two above. */
+    public static final String UNCONFIRMED = "_unconfirmed";
+
     public static final String ROUTE = "/played";
     public static final int MAX_REPORT_BYTES = 1_024;
     private static final int EDITIONS_PER_REPORT = 16;
@@ -69,7 +74,16 @@ public final class Played {
         }
     }
 
-    /** A repeat has an age, and the same number, which is 0 from homes before 0.6.0. The editions are replaced ones that were played from the home's own cache. */
+    /**
+     * What a home has played since its last one.
+     *
+     * @param number the same in a repeat
+     * @param ageMs 0 but for a repeat
+     * @param editions replaced ones that were played from the home's own cache
+     * @param unconfirmed what was in earlier reports that had no answer, and may have been counted
+     * @param isDoubted whether this is a repeat of one that other reports give as unconfirmed
+     * @param words the home's {@link Experience}, but for a repeat
+     */
     public record Report(
             long home,
             int epoch,
@@ -79,7 +93,13 @@ public final class Played {
             List<Integer> editions,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
-            List<Tally> tallies) {}
+            List<Tally> tallies,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Count, Long> unconfirmed,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Boolean isDoubted,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
+            List<Long> words) {}
 
     /** All that one start of a scheduler had been told when it answered a report, sealed under the epoch's master key. */
     public record Tally(String scheduler, double startedS, Map<Count, Long> counts, int epoch, long seal) {
@@ -94,15 +114,20 @@ public final class Played {
         }
     }
 
+    private final Experience experience = new Experience(Loop::nowUs);
     private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
     private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
 
     private final AtomicLongArray reported = new AtomicLongArray(Count.values().length);
+
+    /** In a scheduler, all that it has been told is so. In a home, what it has yet to tell. */
+    private final AtomicLongArray unconfirmed = new AtomicLongArray(Count.values().length);
+
     private final HeardReports heard = new HeardReports(System.nanoTime());
 
-    /** A report that timed out. Its scheduler may have counted it, or may yet, so only that one is sent it again. */
-    private record Unanswered(Report report, long sentNs) {}
+    /** A report that timed out. Its scheduler may have counted it, or may yet, so only that one is sent it again. Others are told of the doubt. */
+    private record Unanswered(Report report, long sentNs, AtomicBoolean isDoubted) {}
 
     private final Map<URI, Unanswered> unanswered = new ConcurrentHashMap<>();
     private final AtomicBoolean isRepeating = new AtomicBoolean();
@@ -128,25 +153,44 @@ public final class Played {
         counts.forEach((count, amount) -> totals.accumulateAndGet(count.ordinal(), amount, Math::max));
     }
 
+    public Experience experience() {
+        return experience;
+    }
+
     void addEdition(int title) {
         editions.add(title);
     }
 
     public void reportTo(Metrics metrics, String bytes, String handovers, String... labels) {
+        report(totals, "", metrics, bytes, handovers, labels);
+    }
+
+    public void reportUnconfirmedTo(Metrics metrics) {
+        String help = " From reports that had no answer, so perhaps counted and perhaps not.";
+        report(unconfirmed, help, metrics, BYTES + UNCONFIRMED, HANDOVERS + UNCONFIRMED);
+    }
+
+    private static void report(
+            AtomicLongArray amounts, String note, Metrics metrics, String bytes, String handovers, String... labels) {
         for (Count count : Count.values()) {
             if (count == Count.HANDOVERS) {
                 metrics.counter(
-                        handovers, "Requests sent to the fallback whose bytes are unknown.", () -> of(count), labels);
+                        handovers,
+                        "Requests sent to the fallback whose bytes are unknown." + note,
+                        () -> (double) amounts.get(count.ordinal()),
+                        labels);
             } else {
                 String[] all = Stream.concat(Stream.of(labels), Stream.of("source", count.label()))
                         .toArray(String[]::new);
-                metrics.counter(bytes, "Bytes played.", () -> of(count), all);
+                metrics.counter(bytes, "Bytes played." + note, () -> (double) amounts.get(count.ordinal()), all);
             }
         }
     }
 
     boolean hasNews() {
-        return IntStream.range(0, reported.length()).anyMatch(count -> totals.get(count) != reported.get(count));
+        return IntStream.range(0, reported.length())
+                        .anyMatch(count -> totals.get(count) != reported.get(count) || unconfirmed.get(count) > 0)
+                || unanswered.values().stream().anyMatch(old -> !old.isDoubted.get());
     }
 
     /** What does not arrive goes into the next report. Returns false if the scheduler has failed. */
@@ -154,27 +198,37 @@ public final class Played {
         if (!repeat(client, scheduler, me)) {
             return false;
         }
+        unanswered.values().forEach(this::doubt);
         Map<Count, Long> news = new EnumMap<>(Count.class);
+        Map<Count, Long> doubts = new EnumMap<>(Count.class);
         for (Count count : Count.values()) {
             news.put(count, Math.min(MOST_PER_REPORT, totals.get(count.ordinal()) - reported.get(count.ordinal())));
+            doubts.put(count, Math.min(MOST_PER_REPORT, unconfirmed.get(count.ordinal())));
         }
+        doubts.values().removeIf(amount -> amount == 0);
         editions.removeIf(id -> !listing.isReplaced(id));
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
-        if (inUse.isEmpty() && news.values().stream().noneMatch(amount -> amount > 0) && !hasMovedTo(scheduler)) {
+        if (inUse.isEmpty()
+                && doubts.isEmpty()
+                && news.values().stream().noneMatch(amount -> amount > 0)
+                && !hasMovedTo(scheduler)
+                && !experience.hasNews()) {
             return true;
         }
-        Report report = new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies);
+        Report report =
+                new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false, experience.tell());
         long sentNs = System.nanoTime();
         try {
             byte[] tally = send(client, scheduler, me, report);
             tallies = tally.length == 0 || !hasNews() ? List.of() : List.of(Json.MAPPER.readValue(tally, Tally.class));
             toldLast = scheduler;
+            experience.onHeard();
             inUse.forEach(editions::remove);
             addReported(report);
             return true;
         } catch (HttpTimeoutException late) {
             addReported(report);
-            unanswered.put(scheduler, new Unanswered(report, sentNs));
+            unanswered.put(scheduler, new Unanswered(report, sentNs, new AtomicBoolean()));
             return false;
         } catch (IOException | BadInput unheard) {
             return false;
@@ -214,13 +268,29 @@ public final class Played {
                                 ageMs,
                                 old.report.counts,
                                 List.of(),
+                                List.of(),
+                                old.report.unconfirmed,
+                                old.isDoubted.get(),
                                 List.of()));
+            } else {
+                doubt(old);
             }
         } catch (IOException | BadInput failure) {
             return false;
         }
         unanswered.remove(scheduler, old);
         return true;
+    }
+
+    private void doubt(Unanswered old) {
+        if (old.isDoubted.compareAndSet(false, true)) {
+            addUnconfirmed(old.report.counts);
+            addUnconfirmed(old.report.unconfirmed);
+        }
+    }
+
+    private void addUnconfirmed(Map<Count, Long> counts) {
+        counts.forEach((count, amount) -> unconfirmed.addAndGet(count.ordinal(), amount));
     }
 
     private static byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {
@@ -230,6 +300,7 @@ public final class Played {
 
     private void addReported(Report report) {
         report.counts.forEach((count, amount) -> reported.addAndGet(count.ordinal(), amount));
+        report.unconfirmed.forEach((count, amount) -> unconfirmed.addAndGet(count.ordinal(), -amount));
     }
 
     /** The last scheduler may have died, and its tally should not wait for this home to play again. */
@@ -248,17 +319,24 @@ public final class Played {
         if (!mac.useHomeKey(keyring, report.epoch, report.home)
                 || seal(mac, body) != seal
                 || keyring.isRevoked(report.home)
-                || report.counts.values().stream().anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
+                || Stream.concat(report.counts.values().stream(), report.unconfirmed.values().stream())
+                        .anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
             throw new BadInput("this is no report from an enrolled home");
         }
-        if (heard.isNew(report.home, report.number, report.ageMs, System.nanoTime())) {
-            report.counts.forEach(this::add);
+        if (report.number <= 0) {
+            throw new BadInput("this home runs a release before 0.6.0; upgrade it");
+        }
+        long nowNs = System.nanoTime();
+        if (heard.isNew(report.home, report.number, nowNs)) {
+            if (!heard.wasSentBeforeStart(report.ageMs, nowNs)) {
+                report.counts.forEach(this::add);
+                addUnconfirmed(report.unconfirmed);
+            } else if (!report.isDoubted) {
+                addUnconfirmed(report.counts);
+                addUnconfirmed(report.unconfirmed);
+            }
         }
         return report.editions.stream().filter(Objects::nonNull).toList();
-    }
-
-    private double of(Count count) {
-        return (double) totals.get(count.ordinal());
     }
 
     /** The route's name keeps it apart from a datagram's seal. */

@@ -6,7 +6,6 @@ import hearthcast.protocol.Batch;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.OwnAddresses;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -65,11 +64,6 @@ public final class RoutedSocket implements DatagramSocket {
     @Override
     public void sendAside(long to, DirectBuffer datagram, int length) {
         socket.sendAside(to, datagram, length);
-    }
-
-    @Override
-    public void sendFrom(InetAddress source) {
-        socket.sendFrom(source);
     }
 
     @Override

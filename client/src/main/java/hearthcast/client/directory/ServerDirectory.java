@@ -9,11 +9,34 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's copy of the directory, which has every page and the settings. */
 public abstract class ServerDirectory extends CachedDirectory<Listing> {
+    /** What a directory names, but is too large to travel and be stored with it. A directory counts only together with this. */
+    public interface Annex {
+        void read(Listing cached) throws IOException;
+
+        void fetch(Listing next, AdminClient client, URI source) throws IOException;
+
+        /** Comes before the directory is stored. */
+        void store(Listing next) throws IOException;
+
+        /** And this after it. */
+        void dropEarlier() throws IOException;
+    }
+
+    private final Annex annex;
     private final DirectoryFetcher fetcher;
     private final Path dataDir;
 
-    protected ServerDirectory(AdminClient client, TrustStore trust, Path dataDir) {
-        super(client, trust, dataDir, keys -> CacheFile.read(dataDir, file -> file.toListing(keys)));
+    protected ServerDirectory(AdminClient client, TrustStore trust, Path dataDir, Annex annex) {
+        super(
+                client,
+                trust,
+                dataDir,
+                keys -> CacheFile.read(dataDir, file -> {
+                    Listing cached = file.toListing(keys);
+                    annex.read(cached);
+                    return cached;
+                }));
+        this.annex = annex;
         this.dataDir = dataDir;
         fetcher = new DirectoryFetcher(client, trust);
     }
@@ -47,7 +70,9 @@ public abstract class ServerDirectory extends CachedDirectory<Listing> {
 
     @Override
     final void write(Listing listing) throws IOException {
+        annex.store(listing);
         new CacheFile(listing.signed(), listing.parts(true)).write(dataDir);
+        annex.dropEarlier();
     }
 
     private synchronized void complete(URI source, DirectoryOffer offer) throws IOException {
@@ -56,6 +81,7 @@ public abstract class ServerDirectory extends CachedDirectory<Listing> {
         if (known != null && next != known && fetcher.standingVersion(known) > 0) {
             vet(known, next);
         }
+        annex.fetch(next, client, source);
         adopt(next);
     }
 }

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +31,10 @@ import java.util.stream.Stream;
  * @param drained the names of schedulers that shed their work
  * @param lookups the addresses that control has found for each host that is a name
  * @param leftOutPpm how many homes in a million play every title that has a fallback from there
+ * @param gaps the restores that it has been through
+ * @param defaultFallback the fallback of new titles, with {@code {title}} for the name
+ * @param stamps from the moment that no replica of control is of 0.6.0
+ * @param isps the hashes of the pieces of the table of ISPs, in their order
  */
 public record ServerSettings(
         ClusterSpec spec,
@@ -46,16 +52,29 @@ public record ServerSettings(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int leftOutPpm,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Gap> gaps) {
+        List<ControlRestore> gaps,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String defaultFallback,
+
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Optional<DirectoryStamps> stamps,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> isps) {
     public static final int ALL_PPM = 1_000_000;
 
+    /** In place of an address among the cap's {@linkplain CapSplit#leavers leavers}. */
+    public static final String UNKNOWN_ORIGIN = "an unknown origin";
+
     public ServerSettings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, AdmissionKeys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of());
+        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of(), "", Optional.empty(), List.of());
     }
 
     public ServerSettings {
         rotations = List.copyOf(rotations);
         gaps = List.copyOf(gaps);
+        isps = List.copyOf(isps);
         lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
     }
@@ -80,11 +99,15 @@ public record ServerSettings(
         return unconfirmed(_ -> true).toList();
     }
 
-    /** For people: what is held for schedulers that are no longer listed. */
+    /** For people: what is held for servers that are not listed. */
     public List<String> leaverNotes() {
         return cap.leavers().entrySet().stream()
-                .map(left -> Mbps.format(left.getValue().held()) + " Mbps is held for the scheduler that was at "
-                        + left.getKey() + "; once it has stopped there, run `apply --stopped`")
+                .map(left -> Mbps.format(left.getValue().held()) + " Mbps is held for "
+                        + (left.getKey().equals(UNKNOWN_ORIGIN)
+                                ? "any origin that was added after the backup, until most schedulers and ledger replicas"
+                                        + " answer; if none runs that cluster.toml lacks"
+                                : "the scheduler that was at " + left.getKey() + "; once it has stopped there")
+                        + ", run `apply --stopped`")
                 .toList();
     }
 
@@ -135,7 +158,15 @@ public record ServerSettings(
                 : with(cap.alsoHeldBy(added, added.size() > 1 && areMostWitnessesAmong(unheard), spec, version));
     }
 
-    private boolean areMostWitnessesAmong(List<Server> servers) {
+    /**
+     * For the same control. No origin gets a share before most witnesses know of it. So while most are silent, one that control has
+     * never heard of may have all.
+     */
+    public ServerSettings leavingRoomForUnknown(List<Server> silent, long version) {
+        return areMostWitnessesAmong(silent) ? with(cap.heldForLeaver(UNKNOWN_ORIGIN, version)) : this;
+    }
+
+    public boolean areMostWitnessesAmong(List<Server> servers) {
         long among = spec.witnesses().stream()
                 .filter(witness -> servers.stream().anyMatch(witness::isSameAs))
                 .count();
@@ -184,7 +215,7 @@ public record ServerSettings(
     }
 
     /** The restores that the other settings have not been through. */
-    public List<Gap> gapsSince(ServerSettings other) {
+    public List<ControlRestore> gapsSince(ServerSettings other) {
         return gaps.stream()
                 .filter(gap -> other.gaps.stream().noneMatch(theirs -> theirs.resumedIn() == gap.resumedIn()))
                 .toList();
@@ -196,34 +227,109 @@ public record ServerSettings(
     }
 
     public boolean hasNotHeard(ServerSettings other, long itsVersion) {
-        return gapsSince(other).stream().anyMatch(gap -> gap.heard() < itsVersion);
+        // Servers of 0.6.0 go by this alone. It misses a lower version from another line of restores.
+        if (gapsSince(other).stream().anyMatch(gap -> gap.heard() < itsVersion)) {
+            return true;
+        }
+        return hasStamps()
+                && (!other.gapsSince(this).isEmpty()
+                        || other.stamps
+                                .filter(its -> stamps.orElseThrow().hasNotHeard(its, itsVersion))
+                                .isPresent());
     }
 
-    public ServerSettings withGaps(List<Gap> all) {
-        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, leftOutPpm, all);
+    public ServerSettings after(ControlRestore restore) {
+        return withGaps(Stream.concat(gaps.stream(), Stream.of(restore)).toList());
     }
 
-    public ServerSettings withDrained(Set<String> names) {
-        return new ServerSettings(spec, peerUpload, names, cap, keys, lookups, rotations, leftOutPpm, gaps);
+    /** Until then, control must do nothing that a replica of 0.6.0 would not. */
+    public boolean hasStamps() {
+        return stamps.isPresent();
     }
 
-    public ServerSettings withRotations(List<Rotation> all) {
-        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, all, leftOutPpm, gaps);
+    public ServerSettings with(ClusterSpec changed) {
+        return edited(copy -> copy.spec = changed);
     }
 
-    public ServerSettings withLookups(Map<String, List<String>> found) {
-        return new ServerSettings(spec, peerUpload, drained, cap, keys, found, rotations, leftOutPpm, gaps);
+    public ServerSettings withPeerUpload(boolean changed) {
+        return edited(copy -> copy.peerUpload = changed);
     }
 
-    public ServerSettings leavingOut(int ppm) {
-        return new ServerSettings(spec, peerUpload, drained, cap, keys, lookups, rotations, ppm, gaps);
+    public ServerSettings withDrained(Set<String> changed) {
+        return edited(copy -> copy.drained = changed);
     }
 
-    public ServerSettings with(CapSplit split) {
-        return new ServerSettings(spec, peerUpload, drained, split, keys, lookups, rotations, leftOutPpm, gaps);
+    public ServerSettings with(CapSplit changed) {
+        return edited(copy -> copy.cap = changed);
     }
 
     public ServerSettings with(AdmissionKeys changed) {
-        return new ServerSettings(spec, peerUpload, drained, cap, changed, lookups, rotations, leftOutPpm, gaps);
+        return edited(copy -> copy.keys = changed);
+    }
+
+    public ServerSettings withLookups(Map<String, List<String>> changed) {
+        return edited(copy -> copy.lookups = changed);
+    }
+
+    public ServerSettings withRotations(List<Rotation> changed) {
+        return edited(copy -> copy.rotations = changed);
+    }
+
+    public ServerSettings leavingOut(int changed) {
+        return edited(copy -> copy.leftOutPpm = changed);
+    }
+
+    public ServerSettings withGaps(List<ControlRestore> changed) {
+        return edited(copy -> copy.gaps = changed);
+    }
+
+    public ServerSettings withDefaultFallback(String changed) {
+        return edited(copy -> copy.defaultFallback = changed);
+    }
+
+    public ServerSettings withIsps(List<String> changed) {
+        return edited(copy -> copy.isps = changed);
+    }
+
+    public ServerSettings with(DirectoryStamps changed) {
+        return edited(copy -> copy.stamps = Optional.of(changed));
+    }
+
+    private ServerSettings edited(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return copy.toSettings();
+    }
+
+    /** So that a new setting changes none of the methods above. */
+    private final class Copy {
+        ClusterSpec spec = spec();
+        boolean peerUpload = peerUpload();
+        Set<String> drained = drained();
+        CapSplit cap = cap();
+        AdmissionKeys keys = keys();
+        Map<String, List<String>> lookups = lookups();
+        List<Rotation> rotations = rotations();
+        int leftOutPpm = leftOutPpm();
+        List<ControlRestore> gaps = gaps();
+        String defaultFallback = defaultFallback();
+        Optional<DirectoryStamps> stamps = stamps();
+        List<String> isps = isps();
+
+        ServerSettings toSettings() {
+            return new ServerSettings(
+                    spec,
+                    peerUpload,
+                    drained,
+                    cap,
+                    keys,
+                    lookups,
+                    rotations,
+                    leftOutPpm,
+                    gaps,
+                    defaultFallback,
+                    stamps,
+                    isps);
+        }
     }
 }

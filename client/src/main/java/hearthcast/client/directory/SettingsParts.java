@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The settings as they travel between servers. A long list of revoked homes goes in pieces, so that a server fetches only those
  * that have changed. Immutable.
  *
- * @param whole the hash of the settings in one part. Where there are pieces, only control has it, for servers of 0.4.0.
+ * @param whole the hash of the settings in one part. Where there are pieces, it only tells one version from another.
  * @param pieces the hashes of the settings without that list, and then of its pieces; empty if it is short
  * @param bytes by hash
  */
@@ -45,8 +45,8 @@ record SettingsParts(
             pieces.add(Part.of(piece.build().toArray()));
         }
         Part<ServerSettings> whole = Part.of(settings);
-        Map<String, byte[]> bytes = new HashMap<>(Map.of(whole.hash(), whole.bytes()));
-        pieces.forEach(piece -> bytes.put(piece.hash(), piece.bytes()));
+        Map<String, byte[]> bytes = new HashMap<>();
+        (pieces.isEmpty() ? List.<Part<?>>of(whole) : pieces).forEach(piece -> bytes.put(piece.hash(), piece.bytes()));
         return new SettingsParts(
                 settings,
                 keys.keyring(),
@@ -68,7 +68,7 @@ record SettingsParts(
             bytes.put(hash, part);
             return part;
         };
-        // A server of 0.4.0 has stored the one part.
+        // Earlier releases may have stored the one part.
         List<String> pieces = source instanceof CacheFile file && file.parts().containsKey(head.settings())
                 ? List.of()
                 : head.settingsPieces();

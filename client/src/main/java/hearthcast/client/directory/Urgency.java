@@ -15,7 +15,7 @@ public enum Urgency {
 
     public static final String PARAMETER = "urgency";
 
-    /** Homes of earlier releases say nothing. */
+    /** A routine request says nothing. */
     public static Urgency of(@Nullable String said) {
         return Stream.of(values())
                 .filter(urgency -> urgency.name().equals(said))

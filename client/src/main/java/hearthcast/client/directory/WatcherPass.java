@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Shows that an enrolled home asks to be told of changes. Places are few, and commands wait for those who have one. */
 public record WatcherPass(long name, long home, long epoch, long seal) {
-    /** A parameter that homes up to 0.5.0 do not give. */
+    /** The parameter that shows that a poll has a pass. */
     public static final String SEAL = "seal";
 
     static WatcherPass of(long name, Credentials me) {

@@ -208,7 +208,7 @@ public final class Enrolment {
                 Stream.concat(join.controls().stream(), schedulers.stream().limit(SCHEDULERS_ASKED))
                         .toList())) {
             try {
-                return directory.controls(source);
+                return directory.controls(source, join.enrolmentToken());
             } catch (IOException unanswered) {
                 // The next may do.
             }

@@ -1,20 +1,30 @@
 package hearthcast.client.hls;
 
-import hearthcast.client.hls.StatedStretch.Bytes;
-import hearthcast.client.hls.StatedStretch.Segment;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.StatedStretch.Bytes;
+import hearthcast.client.index.StatedStretch.Segment;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
@@ -29,6 +39,14 @@ final class EarlierOrders {
     private static final Pattern RANGE = Pattern.compile(" *([0-9]{1,18})-([0-9]{1,18}) *");
     private static final Pattern COUNTER = Pattern.compile("\\$(?:Number|Time)(?:%0([0-9]{1,2})d)?\\$");
     private static final Pattern VARIABLE = Pattern.compile("\\$(\\w*)(?:%0([0-9]{1,2})d)?\\$");
+
+    /** Among a level's attributes: how many segments its timeline has so far, and the time at which they end. */
+    private static final String COUNT = " count";
+
+    private static final String UNTIL = " until";
+
+    /** A period's, each -1 if it states none. */
+    private record Times(long startMs, long durationMs) {}
 
     /** A stretch of a file. One without an end stops where the file's media begins. */
     private record Place(String file, long from, long to) {
@@ -54,8 +72,40 @@ final class EarlierOrders {
      *
      * @param media matches the names of its segments, with the number or time as its first group
      * @param first that of its first segment
+     * @param end that after its last, or {@link Long#MAX_VALUE} if it is not known
      */
-    private record Series(Pattern media, long first, Place initialization) {}
+    private record Series(Pattern media, long first, long end, Place initialization) {
+        boolean mayName(String file) {
+            Matcher name = media.matcher(file);
+            return name.matches()
+                    && (name.groupCount() == 0 || (number(name.group(1)) >= first && number(name.group(1)) < end));
+        }
+    }
+
+    /**
+     * What an MPD says.
+     *
+     * @param listers by file, the places in {@code all} of those that have it in a list
+     * @param repeatsWithin whether one representation may name the same bytes twice
+     */
+    private record Periods(List<Series> all, Map<String, Set<Integer>> listers, boolean repeatsWithin)
+            implements Manifest {
+        @Override
+        public @Nullable Place initializationOf(Place segment, int nth) {
+            return inTurn(inSeries(all, segment), nth);
+        }
+
+        boolean mayRepeat(Set<String> files) {
+            return repeatsWithin || files.stream().anyMatch(file -> namersOf(file) > 1);
+        }
+
+        private long namersOf(String file) {
+            Set<Integer> listing = listers.getOrDefault(file, Set.of());
+            return IntStream.range(0, all.size())
+                    .filter(at -> listing.contains(at) || all.get(at).mayName(file))
+                    .count();
+        }
+    }
 
     private EarlierOrders() {}
 
@@ -96,9 +146,34 @@ final class EarlierOrders {
         return stretches;
     }
 
-    /** A playlist may repeat a segment, or share one with another. They stay as they are unless the playlists that have them all agree. */
+    /** Whether {@link #of} leaves out no segment that the rendition of these repeats, or shares with another. */
+    static boolean isSure(TitleIndex index, List<Segment> own) throws IOException {
+        // 0.4.0 stated every order that was not the track's own. An index that states none may be older.
+        if (own.isEmpty() || index.manifests().size() < index.playlists().size()) {
+            return true;
+        }
+        List<List<Segment>> orders = listedOrders(index, own);
+        if (!orders.isEmpty()) {
+            return orders.size() == 1;
+        }
+        for (var text : index.playlists().entrySet()) {
+            if (TitleIndex.isMpd(text.getValue())
+                    && readMpd(text.getKey(), text.getValue())
+                            .mayRepeat(index.files().keySet())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static List<Segment> asListed(TitleIndex index, List<Segment> own) {
-        List<List<Segment>> orders = index.playlists().entrySet().stream()
+        List<List<Segment>> orders = listedOrders(index, own);
+        return orders.size() == 1 ? orders.getFirst() : own;
+    }
+
+    /** Those of the playlists that have all of these segments. */
+    private static List<List<Segment>> listedOrders(TitleIndex index, List<Segment> own) {
+        return index.playlists().entrySet().stream()
                 .filter(text ->
                         !TitleIndex.isMpd(text.getValue()) && !text.getValue().contains("#EXT-X-I-FRAMES-ONLY"))
                 .map(text -> listings(text.getKey(), text.getValue()).stream()
@@ -107,7 +182,6 @@ final class EarlierOrders {
                 .filter(order -> !own.isEmpty() && Set.copyOf(order).containsAll(own))
                 .distinct()
                 .toList();
-        return orders.size() == 1 ? orders.getFirst() : own;
     }
 
     private static Stream<Segment> segmentsIn(Place place, TitleIndex index) {
@@ -200,7 +274,8 @@ final class EarlierOrders {
         return best.stream().map(Series::initialization).toList();
     }
 
-    private static Series series(Map<String, String> one) {
+    /** {@code periodMs} is not above 0 if it is not known. */
+    private static Series series(Map<String, String> one, long periodMs) {
         String media = one.getOrDefault("media", "");
         int time = media.indexOf("$Time");
         boolean isTimed = time >= 0 && !media.substring(0, time).contains("$Number");
@@ -216,7 +291,45 @@ final class EarlierOrders {
         String pattern = Pattern.quote(locate(one, "media"))
                 .replaceFirst("\0", "\\\\E([0-9]" + digits + ")\\\\Q")
                 .replace("\0", "\\E[0-9]+\\Q");
-        return new Series(Pattern.compile(pattern), first, inRepresentation(one));
+        double ticks = (double) periodMs * Math.max(1, number(one.getOrDefault("timescale", ""))) / 1000;
+        long duration = number(one.getOrDefault("duration", ""));
+        long count = one.containsKey(COUNT)
+                ? number(one.get(COUNT))
+                : duration > 0 && !isTimed ? (long) Math.ceil(ticks / (double) duration) : 0;
+        long end = count <= 0 ? Long.MAX_VALUE : isTimed ? number(one.getOrDefault(UNTIL, "")) : first + count;
+        return new Series(Pattern.compile(pattern), first, end, inRepresentation(one));
+    }
+
+    /** Adds a timeline's entry to those before it. One that repeats to the period's end leaves the count unknown. */
+    private static void addRun(Map<String, String> level, XMLStreamReader entry) {
+        String repeats = Objects.requireNonNullElse(entry.getAttributeValue(null, "r"), "0");
+        String from = Objects.requireNonNullElse(entry.getAttributeValue(null, "t"), level.getOrDefault(UNTIL, ""));
+        long count = 1 + number(repeats);
+        level.put(
+                UNTIL,
+                Long.toString(number(from) + count * number(Objects.toString(entry.getAttributeValue(null, "d")))));
+        level.merge(
+                COUNT,
+                "",
+                (before, _) -> before.isEmpty() || repeats.contains("-") ? "" : Long.toString(number(before) + count));
+    }
+
+    /** The longer, if its own duration and the next one's start disagree. Not above 0 if neither is given. */
+    private static long lengthMs(List<Times> periods, int at) {
+        Times own = periods.get(at);
+        boolean hasStart = at == 0 || own.startMs >= 0;
+        long untilNextMs =
+                hasStart && at + 1 < periods.size() ? periods.get(at + 1).startMs - Math.max(0, own.startMs) : -1;
+        return Math.max(own.durationMs, untilNextMs);
+    }
+
+    /** -1 if it is absent, or of a form that only a calendar can count. */
+    private static long millis(@Nullable String duration) {
+        try {
+            return duration == null ? -1 : Duration.parse(duration.strip()).toMillis();
+        } catch (DateTimeParseException _) {
+            return -1;
+        }
     }
 
     private static long number(String text) {
@@ -243,14 +356,18 @@ final class EarlierOrders {
     }
 
     /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
-    private static Manifest readMpd(String path, String text) throws IOException {
+    private static Periods readMpd(String path, String text) throws IOException {
         XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
         parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         // The JDK counts each &amp; against these.
         parsers.setProperty("jdk.xml.maxGeneralEntitySizeLimit", "0");
         parsers.setProperty("jdk.xml.totalEntitySizeLimit", "0");
         Deque<Map<String, String>> levels = new ArrayDeque<>(List.of(new HashMap<>(Map.of("base", path))));
-        List<Series> all = new ArrayList<>();
+        List<Times> periods = new ArrayList<>();
+        List<Supplier<Series>> all = new ArrayList<>();
+        Map<String, Set<Integer>> listers = new HashMap<>();
+        Set<String> listed = new HashSet<>();
+        boolean repeats = false;
         boolean isFirstRun = false;
         try {
             XMLStreamReader xml = parsers.createXMLStreamReader(new StringReader(text));
@@ -261,12 +378,17 @@ final class EarlierOrders {
                 if (xml.isEndElement() && isLevel) {
                     Map<String, String> one = levels.pop();
                     if (name.equals("Representation")) {
-                        all.add(series(one));
+                        int period = periods.size() - 1;
+                        all.add(() -> series(one, lengthMs(periods, period)));
                     }
                 } else if (xml.isStartElement() && name.equals("SegmentTimeline")) {
                     isFirstRun = true;
-                } else if (xml.isStartElement() && name.equals("S") && isFirstRun) {
-                    levels.getFirst().put("t", Objects.requireNonNullElse(xml.getAttributeValue(null, "t"), "0"));
+                    levels.getFirst().putAll(Map.of(COUNT, "0", UNTIL, "0"));
+                } else if (xml.isStartElement() && name.equals("S")) {
+                    if (isFirstRun) {
+                        levels.getFirst().put("t", Objects.requireNonNullElse(xml.getAttributeValue(null, "t"), "0"));
+                    }
+                    addRun(levels.getFirst(), xml);
                     isFirstRun = false;
                 } else if (xml.isStartElement() && name.equals("BaseURL")) {
                     levels.getFirst().merge("base", xml.getElementText().strip(), EarlierOrders::resolve);
@@ -274,6 +396,18 @@ final class EarlierOrders {
                         && (isLevel || name.matches("SegmentTemplate|SegmentURL|Initialization"))) {
                     if (isLevel) {
                         levels.push(new HashMap<>(levels.getFirst()));
+                    }
+                    String media = xml.getAttributeValue(null, "media");
+                    if (name.equals("Period")) {
+                        periods.add(new Times(
+                                millis(xml.getAttributeValue(null, "start")),
+                                millis(xml.getAttributeValue(null, "duration"))));
+                    } else if (name.equals("SegmentURL")) {
+                        String file = resolve(levels.getFirst().getOrDefault("base", ""), Objects.toString(media, ""));
+                        listers.computeIfAbsent(file, _ -> new HashSet<>()).add(all.size());
+                        repeats |= !listed.add(xml.getAttributeValue(null, "mediaRange") + " " + file);
+                    } else if (name.equals("SegmentTemplate") && media != null) {
+                        repeats |= !COUNTER.matcher(media).find();
                     }
                     // A list's first segment stands for its template.
                     boolean isLater =
@@ -283,7 +417,7 @@ final class EarlierOrders {
                     }
                 }
             }
-            return (segment, nth) -> inTurn(inSeries(all, segment), nth);
+            return new Periods(all.stream().map(Supplier::get).toList(), listers, repeats);
         } catch (XMLStreamException e) {
             throw new IOException(path + " cannot be read", e);
         }

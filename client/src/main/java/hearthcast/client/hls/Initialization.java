@@ -1,7 +1,10 @@
 package hearthcast.client.hls;
 
-import hearthcast.client.hls.StatedStretch.Bytes;
-import hearthcast.client.hls.StatedStretch.Segment;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.StatedStretch.Bytes;
+import hearthcast.client.index.StatedStretch.Segment;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Title;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -90,7 +93,7 @@ public final class Initialization {
         TitleIndex index = PlayingOrder.index(title, track, fetch);
         Map<Bytes, byte[]> contents = new HashMap<>();
         List<Stretch> stretches = new ArrayList<>();
-        for (StatedStretch stated : PlayingOrder.stated(title, index, track)) {
+        for (StatedStretch stated : PlayingOrder.known(title, index, track)) {
             byte[] content = contents.get(stated.initialization());
             if (content == null) {
                 content = read(title, index, stated.initialization(), fetch);

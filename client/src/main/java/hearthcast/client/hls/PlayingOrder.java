@@ -1,5 +1,8 @@
 package hearthcast.client.hls;
 
+import hearthcast.client.index.StatedStretch;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
@@ -14,12 +17,28 @@ import java.util.stream.IntStream;
 public final class PlayingOrder {
     private PlayingOrder() {}
 
-    /** For a title on demand: the keys to fetch, in order. */
+    /** For a title on demand: the keys to fetch, in order. Throws {@link IOException} unless that {@link #isKnown}. */
     public static List<Long> of(Title title, int track, Initialization.Fetch fetch) throws Exception {
-        return stated(title, index(title, track, fetch), track).stream()
+        return known(title, index(title, track, fetch), track).stream()
                 .flatMap(stretch -> stretch.segments().stream())
                 .map(segment -> segment.key(title.id()))
                 .toList();
+    }
+
+    /** Whether this index states each track's order, or its manifests leave no doubt of it. */
+    public static boolean isKnown(Title title, TitleIndex index) throws IOException {
+        for (int track = 0; track < title.tracks().size(); track++) {
+            if (!isKnown(title, index, track)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isKnown(Title title, TitleIndex index, int track) throws IOException {
+        return track < TrackLayout.FIRST_MEDIA_TRACK
+                || index.orders().containsKey(track)
+                || EarlierOrders.isSure(index, own(title, track));
     }
 
     /**
@@ -27,7 +46,7 @@ public final class PlayingOrder {
      * edition. It is not if the library reads another order or initialisation from it, or if periods need their times.
      */
     public static boolean isAsGood(Title title, TitleIndex earlier, TitleIndex stated) throws IOException {
-        boolean isAsGood = earlier.orders().isEmpty() && stated.servesTheSameAs(earlier);
+        boolean isAsGood = earlier.orders().isEmpty() && stated.servesTheSameAs(earlier) && isKnown(title, earlier);
         for (int track : stated.orders().keySet()) {
             List<StatedStretch> order = stated(title, stated, track);
             isAsGood = isAsGood
@@ -52,17 +71,29 @@ public final class PlayingOrder {
         return TitleIndex.fromBytes(fetch.segment(SegmentKey.of(title.id(), TrackLayout.INDEX_TRACK, 0)));
     }
 
+    static List<StatedStretch> known(Title title, TitleIndex index, int track) throws IOException {
+        if (!isKnown(title, index, track)) {
+            throw new IOException(
+                    "'" + title.name() + "' may repeat segments that its index, of 0.4.0 or earlier, lists"
+                            + " once; its operator has to run `hearthcast migrate --titles`");
+        }
+        return stated(title, index, track);
+    }
+
+    /** The same, but one that is not known may lack a segment's later turns, and those of other tracks. */
     static List<StatedStretch> stated(Title title, TitleIndex index, int track) throws IOException {
         List<StatedStretch> stated = index.orders().get(track);
         if (stated != null) {
             return stated;
         }
-        List<StatedStretch.Segment> own = IntStream.range(
-                        0, title.tracks().get(track).segments())
+        return track < TrackLayout.FIRST_MEDIA_TRACK
+                ? List.of(StatedStretch.untimed(StatedStretch.Bytes.NONE, own(title, track)))
+                : EarlierOrders.of(index, track, own(title, track));
+    }
+
+    private static List<StatedStretch.Segment> own(Title title, int track) {
+        return IntStream.range(0, title.tracks().get(track).segments())
                 .mapToObj(sequence -> new StatedStretch.Segment(track, sequence))
                 .toList();
-        return track < TrackLayout.FIRST_MEDIA_TRACK
-                ? List.of(StatedStretch.untimed(StatedStretch.Bytes.NONE, own))
-                : EarlierOrders.of(index, track, own);
     }
 }

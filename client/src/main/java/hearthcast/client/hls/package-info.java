@@ -1,4 +1,4 @@
-/** What the publisher and the gateway share: playlist lines, URIs, and the index that maps a title's paths to segments. */
+/** The viewer library's aids for playing a track, under the names by which applications import them. */
 @NullMarked
 package hearthcast.client.hls;
 

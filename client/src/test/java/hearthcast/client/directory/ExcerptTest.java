@@ -109,7 +109,9 @@ class ExcerptTest {
                         Map.of(0, title(0, "film")),
                         Map.of(),
                         Map.of(),
-                        Map.of(1, "https://cdn.example/film/"))));
+                        Map.of(1, "https://cdn.example/film/"),
+                        Map.of(),
+                        Map.of())));
 
         assertThat(poll(null, ids(1)).hasAllOf("film")).isFalse();
         assertThat(poll(null, ids(0)).titles.namesWithoutSuccessor()).containsExactly("film");

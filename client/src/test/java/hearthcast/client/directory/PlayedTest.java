@@ -2,10 +2,13 @@ package hearthcast.client.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.common.io.Json;
 import hearthcast.common.tls.Authority;
@@ -29,7 +32,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlayedTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -42,11 +44,39 @@ class PlayedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "to its home, the dead scheduler may have counted it",
-            withExceptions = AssertionError.class)
-    void aReportThatItsSchedulerNeverReadIsCountedByAnother() throws Exception {
-        assertThat(reportAfterOneThatTimedOut(true).counts()).containsEntry(Played.Count.PEER, 1_005L);
+    void aReportThatItsSchedulerNeverReadIsUnconfirmedAtAnother() throws Exception {
+        Played.Report next = reportAfterOneThatTimedOut(true);
+        assertThat(next.counts()).containsEntry(Played.Count.PEER, 5L);
+        assertThat(next.unconfirmed()).isEqualTo(Map.of(Played.Count.PEER, 1_000L));
+    }
+
+    @Test
+    void aDoubtIsToldOnceThoughNothingMoreIsPlayed() throws Exception {
+        Played lost = new Played();
+        Played counted = new Played();
+        HttpServer silent = leavingOneUnanswered(lost, false);
+        HttpServer well = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> {
+            collect(counted, exchange.getRequestBody().readAllBytes());
+            exchange.sendResponseHeaders(200, -1);
+        });
+        well.start();
+        Played played = new Played();
+        try (AdminClient client = client()) {
+            played.add(Played.Count.PEER, 1_000);
+            played.tell(client, Hosts.url(LOOPBACK, silent.getAddress().getPort()), KEYS.credentials(1), null);
+            assertThat(played.hasNews()).isTrue();
+            URI url = Hosts.url(LOOPBACK, well.getAddress().getPort());
+            for (int told = 0, tries = 0; told < 3; tries++) {
+                assertThat(tries).isLessThan(30);
+                told += played.tell(client, url, KEYS.credentials(1), null) ? 1 : 0;
+            }
+        } finally {
+            silent.stop(0);
+            well.stop(0);
+        }
+        assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);
+        assertThat(unconfirmedFromPeers(counted)).isEqualTo(1_000);
+        assertThat(played.hasNews()).isFalse();
     }
 
     @ParameterizedTest
@@ -68,6 +98,7 @@ class PlayedTest {
             scheduler.stop(0);
         }
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 1_005L);
+        assertThat(unconfirmedFromPeers(counted)).isZero();
     }
 
     @Test
@@ -88,21 +119,35 @@ class PlayedTest {
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 1_000L);
     }
 
-    @Test
-    void aRestartedSchedulerCountsNoRepeatOfWhatItsLastStartMayHaveCounted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestartedSchedulerCountsNoRepeatOfWhatItsLastStartMayHaveCounted(boolean isDoubtedElsewhere) {
         Played counted = new Played();
-        var repeat = new Played.Report(1, 0, 1L << 40, 1_200_000L, Map.of(Played.Count.PEER, 7L), List.of(), List.of());
+        Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 7L);
+        var repeat = new Played.Report(
+                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere, List.of());
+        collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);
+        assertThat(unconfirmedFromPeers(counted)).isEqualTo(isDoubtedElsewhere ? 0 : 7);
     }
 
     @Test
-    void reportsWithoutANumberAllCount() {
+    void aReportOfTheLastReleaseCountsAndAnOlderOneIsRefusedByName() {
         Played counted = new Played();
-        byte[] body = "{\"home\":1,\"epoch\":0,\"counts\":{\"PEER\":7},\"editions\":[]}".getBytes(UTF_8);
-        collect(counted, body);
-        collect(counted, body);
-        assertThat(counted.counts()).containsEntry(Played.Count.PEER, 14L);
+        String report = "{\"home\":1,\"epoch\":0,\"counts\":{\"PEER\":7},\"editions\":[]%s}";
+        collect(
+                counted,
+                report.formatted(",\"number\":9,\"ageMs\":0,\"tallies\":[]").getBytes(UTF_8));
+        assertThatThrownBy(() -> collect(counted, report.formatted("").getBytes(UTF_8)))
+                .hasMessageContaining("before 0.6.0");
+        assertThat(counted.counts()).containsEntry(Played.Count.PEER, 7L);
+    }
+
+    private static double unconfirmedFromPeers(Played counted) {
+        Metrics metrics = new Metrics();
+        counted.reportUnconfirmedTo(metrics);
+        return new ServerStatus(List.of(), metrics.samples()).sum(Played.BYTES + Played.UNCONFIRMED, "peer");
     }
 
     private static HttpServer leavingOneUnanswered(Played counted, boolean wasRead) throws IOException {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** Whole-file writes that survive a power cut. */
@@ -23,17 +22,10 @@ public final class DurableFiles {
     /** The JDK copies each write into a native buffer of its size, and keeps that for the thread. */
     private static final int PIECE_BYTES = 128 << 10;
 
-    private static final LongAdder WRITTEN_BYTES = new LongAdder();
-
     /** Folders that a thread is making. Another that finds one there must not rely on it yet. */
     private static final Set<Path> UNFLUSHED = ConcurrentHashMap.newKeySet();
 
     private DurableFiles() {}
-
-    /** What this process has passed to {@link #write} and {@link #append}, which is the wear on a box's flash. */
-    public static long writtenBytes() {
-        return WRITTEN_BYTES.sum();
-    }
 
     /** Whether this is a write in progress, or what a crash left of one. */
     public static boolean isDraft(Path file) {
@@ -78,7 +70,6 @@ public final class DurableFiles {
                     while (at < part.length) {
                         at += out.write(ByteBuffer.wrap(part, at, Math.min(PIECE_BYTES, part.length - at)));
                     }
-                    WRITTEN_BYTES.add(part.length);
                 }
             }
             draft.commit();
@@ -88,7 +79,6 @@ public final class DurableFiles {
     /** Adds to a file that exists. A crash may leave part of these bytes. */
     public static void append(Path file, byte[] bytes) throws IOException {
         Files.write(file, bytes, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
-        WRITTEN_BYTES.add(bytes.length);
     }
 
     /** Flushes a file, or a folder's entries. */

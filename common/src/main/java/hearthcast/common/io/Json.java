@@ -27,6 +27,9 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean lowerUnproven();
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int partMs();
     }
 
     /** Likewise. */
@@ -36,6 +39,9 @@ public final class Json {
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         long programme();
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean parity();
     }
 
     private Json() {}

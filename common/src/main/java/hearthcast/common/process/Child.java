@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /** This program in another JVM, which can be signalled and started again with the same command. Thread-safe. */
 public final class Child {
-    private static final String PROGRAM = "hearthcast.lab.cli.Main";
+    private static final String PROGRAM = "hearthcast.app.cli.Main";
     private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
     private static final JvmFlags FLAGS = new JvmFlags(JAVA);
     private static final int LOG_TAIL_BYTES = 2_000;

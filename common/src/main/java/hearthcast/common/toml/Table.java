@@ -211,6 +211,17 @@ public final class Table {
         return number(key, 0, 1);
     }
 
+    public List<Double> shares(String key) {
+        JsonNode value = required(key);
+        if (!value.isArray()
+                || value.isEmpty()
+                || !value.valueStream()
+                        .allMatch(item -> item.isNumber() && item.doubleValue() >= 0 && item.doubleValue() <= 1)) {
+            throw mustBe(key, "a list of numbers from 0 to 1");
+        }
+        return value.valueStream().map(JsonNode::doubleValue).toList();
+    }
+
     public double shareOrZero(String key) {
         return number(key, 0, 1, 0);
     }

@@ -18,11 +18,13 @@ import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
 import hearthcast.protocol.message.Stage;
 import hearthcast.protocol.message.SubscribeDecoder;
+import hearthcast.protocol.message.UnshelveDecoder;
 import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.message.WithdrawDecoder;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a box, and hands each message to the part that it is for. */
@@ -113,8 +115,9 @@ public final class BoxAgent implements Source {
         if (guest == null || !inbound.isSealed(link.mac(guest.key))) {
             return guest == null;
         } else if (guest.accept(list)) {
-            Copy copy = offerNow().slots() > 0 ? stock.copies.find(guest.reel) : null;
-            subscribers.onSubscribe(guest, copy instanceof Relay relay ? relay : null, list);
+            boolean isCarried = offerNow().slots() > 0 && stock.held(guest.reel) != null;
+            subscribers.onSubscribe(
+                    guest, isCarried, stock.copies.find(guest.reel) instanceof Relay relay ? relay : null, list);
         }
         return true;
     }
@@ -137,9 +140,13 @@ public final class BoxAgent implements Source {
                     membership.onNotice();
                 }
             }
+            case UnshelveDecoder.TEMPLATE_ID -> onUnshelve(inbound.read(new UnshelveDecoder()));
             case WithdrawDecoder.TEMPLATE_ID -> guests.onWithdraw(inbound.read(new WithdrawDecoder()), uploads::cutOff);
             case AckDecoder.TEMPLATE_ID -> {
-                AckDecoder ack = inbound.read(new AckDecoder());
+                AckDecoder ack = inbound.read(new AckDecoder(), AckDecoder.peakSEncodingOffset());
+                if (inbound.hasBlock(AckDecoder.BLOCK_LENGTH)) {
+                    membership.onPeak(ack.peakS());
+                }
                 if (membership.onAck(ack)) {
                     stock.shelves.onDigest(ack.digest());
                 }
@@ -158,6 +165,12 @@ public final class BoxAgent implements Source {
     private void onFill(FillDecoder fill) {
         if (isNew(fill.term(), fill.stampUs())) {
             stock.filler.fill(fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0);
+        }
+    }
+
+    private void onUnshelve(UnshelveDecoder order) {
+        if (isNew(order.term(), order.stampUs())) {
+            stock.shelves.remove(order.shelf(), order.cells());
         }
     }
 
@@ -230,6 +243,11 @@ public final class BoxAgent implements Source {
         }
 
         @Override
+        public long pieces(Reel reel, long segment) {
+            return stock.pieces(reel, segment);
+        }
+
+        @Override
         public int room(Rank rank) {
             return uploads.room(rank);
         }
@@ -283,6 +301,10 @@ public final class BoxAgent implements Source {
         public void write(BeatEncoder beat) {
             stock.copies.write(beat.loadPercent((short) (100 * slots.load(link.nowUs())))
                     .grants(guests.all().size()));
+            uploads.sent.write(beat, membership.term());
+            List<Long> words = link.witness().words();
+            BeatEncoder.WordsEncoder said = beat.wordsCount(words.size());
+            words.forEach(word -> said.next().word(word));
         }
     }
 }

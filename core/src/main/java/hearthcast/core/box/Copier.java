@@ -4,6 +4,7 @@ import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Pool;
 import hearthcast.core.pool.Pools;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.transfer.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,9 +46,12 @@ final class Copier {
         return content;
     }
 
-    /** Whether an on-demand copy is taking from an origin. One at a time is enough. */
-    boolean isAtOrigin() {
-        return downloads.stream().anyMatch(each -> !each.pool.reel.isLive() && each.chunksAtOrigin() != 0);
+    /** Whether an on-demand copy of this rank or above is taking from an origin. One at a time is enough. */
+    boolean isAtOrigin(Rank rank) {
+        return downloads.stream()
+                .anyMatch(each -> !each.pool.reel.isLive()
+                        && each.chunksAtOrigin() != 0
+                        && !rank.isAbove(each.rank(home.nowUs())));
     }
 
     void review() {
@@ -62,14 +66,14 @@ final class Copier {
         int moving = 0;
         for (Copying download : downloads) {
             boolean live = download.pool.reel.isLive();
-            boolean hasTurn = (live || moving < MOST_MOVING) && (download.rung == 0 || !strained);
+            boolean hasTurn = (live || moving < MOST_MOVING || download.leads()) && (download.rung == 0 || !strained);
             if (hasTurn || download.isMoving()) {
                 download.dial(now);
             }
             boolean supplied = download.isMoving() || download.holders() > 0;
             moving += supplied ? 1 : 0;
             long tickUs = supplied
-                    ? (live ? LIVE_TICK_US : TICK_US)
+                    ? (download.pool.reel.isOfParts() ? Pool.PART_TICK_US : live ? LIVE_TICK_US : TICK_US)
                     : Math.clamp(download.originUs() - now, LIVE_TICK_US, IDLE_TICK_US);
             home.alarm.wakeAt(now + (strained ? Math.max(tickUs, 2 * TICK_US) : tickUs));
         }

@@ -3,6 +3,7 @@ package hearthcast.core.box;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.OrderDecoder;
@@ -67,10 +68,13 @@ final class Copies {
         return null;
     }
 
-    boolean has(long segment) {
+    boolean has(long key) {
+        long segment = Sliver.segment(key);
         Reel reel = copies.isEmpty() ? null : runOf(segment);
         Copy copy = reel == null ? null : find(reel);
-        return copy != null && copy.has(copy.reel.rung(segment), SegmentKey.sequence(segment));
+        return copy != null
+                && copy.key(segment) == key
+                && copy.has(copy.reel.rung(segment), SegmentKey.sequence(segment));
     }
 
     void onOrder(OrderDecoder order) {
@@ -84,26 +88,37 @@ final class Copies {
         if (reel == null
                 || rung >= Integer.SIZE
                 || reel.end() <= reel.first()
-                || order.stripe() != Chunks.head(order.stripe(), Chunks.COUNT)) {
+                || (order.stripe() != Chunks.head(order.stripe(), Chunks.COUNT)
+                        && (Sliver.ofStripe(order.stripe()) < 0 || !reel.suitsSlivers(0)))) {
             return;
         }
         Copy known = find(reel);
         Copy copy = known != null
                 ? known
-                : reel.isLive() ? new Relay(copier, cache, reel, order.stripe()) : new RunCopy(copier, store, reel);
-        long extraBytes =
-                copy instanceof RunCopy run ? run.bytesWith(rung) - (known == null ? 0 : run.bytesWith(0)) : 0;
-        if (!makeRoom(extraBytes, known == null ? 1 : 0, each -> !each.equals(copy) && isStale(each))) {
+                : reel.isLive()
+                        ? new Relay(copier, cache, reel, order.stripe())
+                        : new RunCopy(
+                                copier, store, reel, order.stripe()); // A run is copied either whole or as one sliver.
+        boolean clashes = Sliver.ofStripe(copy.stripe) != Sliver.ofStripe(order.stripe())
+                || (rung > 0 && Sliver.ofStripe(copy.stripe) >= 0);
+        if (clashes || !admit(copy, known == null, rung)) {
             listener.onListChanged();
             return;
-        }
-        if (known == null) {
-            copies.add(copy);
         }
         copy.root |= order.root() != 0;
         copy.usedUs = now;
         copy.onOrder(order, rung, now);
         copier.home.soon();
+    }
+
+    /** Returns whether there is room for the copy with this rung. */
+    private boolean admit(Copy copy, boolean isNew, int rung) {
+        long extraBytes = copy instanceof RunCopy run ? run.bytesWith(rung) - (isNew ? 0 : run.bytesWith(0)) : 0;
+        boolean fits = makeRoom(extraBytes, isNew ? 1 : 0, each -> !each.equals(copy) && isStale(each));
+        if (fits && isNew) {
+            copies.add(copy);
+        }
+        return fits;
     }
 
     void onPublished(long segment) {
@@ -119,20 +134,22 @@ final class Copies {
         return reel != null && reel.isLive() ? reel.past(SegmentKey.sequence(segment), Integer.MAX_VALUE - 1) : reel;
     }
 
-    void onLost(long segment) {
+    void onLost(long key) {
+        long segment = Sliver.segment(key);
         for (Copy copy : copies) {
             int rung = copy.reel.rung(segment);
-            if (copy.has(rung, SegmentKey.sequence(segment))) {
+            if (copy.key(segment) == key && copy.has(rung, SegmentKey.sequence(segment))) {
                 copy.onLost(rung, SegmentKey.sequence(segment));
                 listener.onHeld(copy.reel);
             }
         }
     }
 
-    void onUnshelved(long segment) {
+    void onUnshelved(long key) {
+        long segment = Sliver.segment(key);
         Reel reel = copies.isEmpty() ? null : Reel.of(link.directory().catalog(), segment);
         if (reel != null && find(reel) instanceof RunCopy run && !run.isSaved(run.reel.rung(segment))) {
-            onLost(segment);
+            onLost(key);
         }
     }
 
@@ -172,7 +189,7 @@ final class Copies {
         for (Copy copy : copies) {
             group.next()
                     .segment(copy.reel.name(copy.bestRung(), copy.reel.first()))
-                    .stripe(copy.stripe)
+                    .stripe(copy.listedStripe())
                     .root((short) copy.place());
         }
     }
@@ -187,7 +204,7 @@ final class Copies {
             Reel reel = Reel.of(catalog, first);
             RunCopy copy = reel != null && find(reel) instanceof RunCopy known ? known : null;
             if (copy == null && reel != null && !reel.isLive() && copies.size() < Sizes.MAX_COPIES) {
-                copy = new RunCopy(copier, store, reel);
+                copy = new RunCopy(copier, store, reel, -1);
                 copies.add(copy);
             }
             if (copy != null) {

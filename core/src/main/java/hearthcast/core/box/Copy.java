@@ -63,8 +63,19 @@ abstract sealed class Copy permits RunCopy, Relay {
     }
 
     /** Those of this segment that it can send. */
-    int chunks(int rung, int sequence) {
-        return has(rung, sequence) ? reel.chunks(rung, stripe) : 0;
+    final int chunks(int rung, int sequence) {
+        Copying download = coming(rung, sequence);
+        return download != null ? download.passed : has(rung, sequence) ? reel.chunks(rung, stripe) : 0;
+    }
+
+    /** What a beat says of its part: its stripe of a channel, or its hand of a run. */
+    int listedStripe() {
+        return stripe;
+    }
+
+    /** What the cache has the segment under. */
+    long key(long segment) {
+        return segment;
     }
 
     /** What a beat says of its place: see the wire schema. */

@@ -14,7 +14,7 @@ final class Copying extends Download {
 
     final long begunUs;
 
-    /** The chunks that a relay has made ready for its children so far. */
+    /** The chunks that have been made ready for its children so far. */
     int passed;
 
     int passedBytes;
@@ -39,10 +39,21 @@ final class Copying extends Download {
         originFromUs = fromUs;
     }
 
+    /** Whether a throng waits for it to come from an origin. It then waits for none of the box's lesser downloads. */
+    boolean leads() {
+        return rank == Rank.RESCUE && (rung > 0 || originFromUs == 0);
+    }
+
+    /** Whether more of its first chunks are in than it has passed on. */
+    boolean hasMoreToPass() {
+        return (prefix() & ~passed) != 0;
+    }
+
     /** When it may next ask an origin. */
     long originUs() {
         return Math.max(
-                Math.max(originFromUs, originRestsUntilUs()), pool.reel.isLive() ? 0 : home.origins.restsUntilUs());
+                Math.max(originFromUs, originRestsUntilUs()),
+                pool.reel.isLive() || leads() ? 0 : home.origins.restsUntilUs());
     }
 
     @Override
@@ -68,7 +79,7 @@ final class Copying extends Download {
             return holders() == 0 || (!boxAtHand && waitedUs > PATIENCE_US);
         }
         return !boxAtHand
-                && !copier.isAtOrigin()
+                && !copier.isAtOrigin(rank)
                 && !pool.isConnecting()
                 && (holders() == 0 || (rung == 0 && rank != Rank.BACKGROUND && waitedUs > PATIENCE_US));
     }

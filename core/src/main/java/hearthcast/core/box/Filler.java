@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Pool;
 import hearthcast.protocol.HomeCounter;
@@ -90,7 +91,7 @@ final class Filler {
         Copying open = download;
         if (open != null && open.isDone()) {
             download = null;
-            stock.put(open.segment, copier.finish(open));
+            stock.put(segments.getLong(stored), copier.finish(open));
             stored++;
         } else if (open != null) {
             progressUs = open.heldBytes() > heldBytes ? now : progressUs;
@@ -113,11 +114,12 @@ final class Filler {
             nextCell();
             return true;
         }
-        long segment = segments.getLong(stored);
+        long key = segments.getLong(stored);
+        long segment = Sliver.segment(key);
         Reel reel = Reel.of(link.directory().catalog(), segment);
         if (reel == null) {
             stop();
-        } else if (stock.has(segment) || stock.claimSpare(segment)) {
+        } else if (stock.has(key) || stock.claimSpare(key)) {
             stored++;
         } else if (stock.isBusy()) {
             link.env().wakeAt(nowUs + PAUSE_US);
@@ -126,6 +128,9 @@ final class Filler {
             if (pool == null || !pool.reel.isSame(reel)) {
                 closePool();
                 pool = copier.home.open(reel, -1);
+                if (Sliver.isKey(key)) {
+                    pool.wantSliver(Sliver.number(key));
+                }
                 copier.home.soon();
             }
             pool.expect(SegmentKey.sequence(segment), nowUs, Times.NEVER);

@@ -181,11 +181,11 @@ final class Guest {
     /** The rank that the box gives a plea for this share of a segment. */
     Rank believe(Plea plea, int rung, long nowUs) {
         Rank claimed = plea.rank();
-        if (urgent.paidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs())
+        if (urgent.paidUs > nowUs + (long) (URGENT_SEGMENTS * (double) reel.periodUs() * reel.partsPerSegment())
                 || (!isForCopy() && LiveViewers.waitsForRelays(reel, rung, plea.dueUs()))) {
             return claimed.atMost(Rank.SOON);
         }
-        return claimed.atMost(rung == 0 ? Rank.RESCUE : isForCopy() ? Rank.COPY : Rank.NEEDED);
+        return claimed.atMost(rung == 0 ? Rank.RESCUE : isForCopy() && !reel.isOfParts() ? Rank.COPY : Rank.NEEDED);
     }
 
     /** An upload of this rank was for so much. */
@@ -213,7 +213,9 @@ final class Guest {
         int count = held == null ? 0 : reel.top() + 1;
         HaveEncoder.RungsEncoder group = have.rungsCount(count);
         for (int rung = 0; held != null && rung < count; rung++) {
-            group.next().segments(rung <= reel.rung(grant.segment()) ? held.segments()[rung] : 0);
+            boolean granted = rung <= reel.rung(grant.segment());
+            group.next().segments(granted ? held.segments()[rung] : 0);
+            group.slivers((short) (granted ? held.slivers()[rung] : 0));
         }
         link.sendToPeer(address, grant.holder(), key, have, 0);
     }

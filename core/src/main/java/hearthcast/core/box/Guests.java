@@ -79,7 +79,7 @@ final class Guests {
         Grant grant = Fields.grant(link.me().id(), greet.holder(), greet.permit());
         Guest known = find(grant.term(), grant.number());
         Guest guest = known != null ? known : guest(grant);
-        if (guest == null || length < Sizes.haveBytes(guest.reel.top() + 1)) {
+        if (guest == null || length < Sizes.leastGreetingBytes(guest.reel.top() + 1)) {
             return false;
         } else if (!inbound.isSealed(link.mac(guest.key))) {
             link.counters().increment(HomeCounter.LEASES_FORGED);
@@ -167,10 +167,14 @@ final class Guests {
         }
     }
 
+    /** A child of a relay of parts counts as two, since it takes two rungs. */
     int viewers(Reel reel) {
         int count = 0;
         for (Guest guest : open) {
-            count += guest.stage == Stage.PLAYING && !guest.isForCopy() && guest.reel.isSame(reel) ? 1 : 0;
+            int weight = !guest.isForCopy()
+                    ? (guest.stage == Stage.PLAYING ? 1 : 0)
+                    : reel.isOfParts() && guest.stage != Stage.LEFT ? 2 : 0;
+            count += weight > 0 && guest.reel.isSame(reel) ? weight : 0;
         }
         return count;
     }

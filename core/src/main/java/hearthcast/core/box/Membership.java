@@ -61,6 +61,9 @@ public final class Membership {
     private final Supplier<Offer> offers;
     private final Workload workload;
 
+    /** When the shard's busiest hour begins, or -1 until one has said. */
+    private int peakS = -1;
+
     private State state = State.SEEKING;
     private @Nullable Welcome welcome;
     private @Nullable Offer joinedWith;
@@ -212,6 +215,10 @@ public final class Membership {
         }
     }
 
+    void onPeak(int secondOfDay) {
+        peakS = secondOfDay;
+    }
+
     /** Returns whether the ack confirms the term. */
     public boolean onAck(AckDecoder ack) {
         long now = link.nowUs();
@@ -316,7 +323,8 @@ public final class Membership {
                 .again((short) (again ? 1 : 0))
                 .slots((short) offer.slots())
                 .uplinkBytesPerS(offer.uplinkBytesPerS())
-                .cacheBytes(offer.cacheBytes());
+                .cacheBytes(offer.cacheBytes())
+                .cuts((short) 1);
         reach.write(join.candidates());
         write(join.habits());
         link.send(shard, join);
@@ -354,6 +362,7 @@ public final class Membership {
                 .wantsAck((short) (wantsAck ? 1 : 0))
                 .leaving((short) (leaving ? 1 : 0));
         write(beat.habits());
+        beat.awayPercent((short) (peakS < 0 ? 0 : Math.round(100 * history.awayShare(peakS))));
         workload.write(beat);
         link.send(shard, beat);
     }

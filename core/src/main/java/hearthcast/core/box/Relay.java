@@ -12,7 +12,7 @@ import hearthcast.protocol.transfer.Segment;
 
 /**
  * Passes on one stripe of a channel, from memory, so that it never wears the flash. A root fetches it from an origin, and any
- * other relay subscribes to one of a lower level. It always carries the lowest rung, used or not, and the others for as long as
+ * other relay subscribes to one of a lower level, or for parts pulls from four. It always carries the lowest rung, used or not, and the others for as long as
  * its guests like or take them.
  */
 final class Relay extends Copy {
@@ -25,6 +25,13 @@ final class Relay extends Copy {
 
     /** A relay's segment is due this soon, which sets how long it stays with a slow source. */
     private static final long DUE_US = 2_500_000;
+
+    /** A stripe of a part takes a sound parent a tenth of a second. */
+    private static final long PART_DUE_US = 250_000;
+    /** A part is pressed for until it is about this old. Players at the edge are past it by then. */
+    private static final long PART_WANTED_US = 2_500_000;
+    /** A root has a part within about this of its publication. */
+    private static final long PART_PATIENCE_US = 600_000;
 
     /** It waits about this long after a segment is published before it asks an origin for the lowest rung. */
     private static final long PATIENCE_US = 1_000_000;
@@ -43,6 +50,9 @@ final class Relay extends Copy {
 
     /** A root that has been told of no segment for so many periods asks an origin where the edge is, once a period. */
     private static final int UNTOLD_PERIODS = 4;
+
+    /** If it lacks a part this long after it was published, it looks for others. */
+    private static final long PART_STARVED_US = 1_200_000;
 
     private final Cache cache;
     private final RootSupply supply;
@@ -180,9 +190,15 @@ final class Relay extends Copy {
                 copier.stop(coming.remove(at));
                 continue;
             }
-            long dueUs = nowUs + DUE_US + (lowest ? 0 : 1_000) + download.sequence - first;
+            long dueUs = nowUs
+                    + (reel.isOfParts() ? PART_DUE_US : DUE_US)
+                    + (lowest ? 0 : 1_000)
+                    + download.sequence
+                    - first;
             download.plan(deserted ? Rank.BACKGROUND : rank(download, edge), dueUs, originFromUs(download, edge));
-            if (download.holders() == 0 && download.sequence <= edge.sequence() && !isOld(download, edge)) {
+            if ((download.holders() == 0 || reel.isOfParts())
+                    && download.sequence <= edge.sequence()
+                    && !isOld(download, edge)) {
                 oldestUs = Math.min(oldestUs, awaitedUs(download, edge));
             }
         }
@@ -193,6 +209,8 @@ final class Relay extends Copy {
                 pool.askOriginForEdge();
             }
             supply.look(coming, download -> catchesUp(download, edge), edge.sequence(), nowUs);
+        } else if (reel.isOfParts()) {
+            pool.setStarved(nowUs - oldestUs > PART_STARVED_US || pool.newestOffered(0) >= next);
         } else {
             // Only a shard is believed if the edge has run far ahead of the clock.
             pool.setStarved(nowUs - oldestUs > STARVED_US + reel.periodUs() || pool.newestOffered(0) >= next);
@@ -228,15 +246,9 @@ final class Relay extends Copy {
     }
 
     private void passOn(Copying download) {
-        if ((download.prefix() & ~download.passed) != 0) {
+        if (download.hasMoreToPass()) {
             store(download, download.prefixContent());
         }
-    }
-
-    @Override
-    int chunks(int rung, int sequence) {
-        Copying download = coming(rung, sequence);
-        return download != null ? download.passed : super.chunks(rung, sequence);
     }
 
     @Override
@@ -268,8 +280,12 @@ final class Relay extends Copy {
     private Rank rank(Copying download, Edge edge) {
         if (isOld(download, edge)) {
             return copier.home.nowUs() < pressedUntilUs ? Rank.COPY : Rank.AHEAD;
+        } else if (download.rung == 0 || (root && reel.isOfParts())) {
+            return Rank.RESCUE;
         }
-        return download.rung == 0 ? Rank.RESCUE : Rank.COPY;
+        // Levels are sized for the best rung and the lowest. If parts of those between went first too, all would be
+        // late.
+        return reel.isOfParts() && download.rung == bestRung() ? Rank.NEEDED : Rank.COPY;
     }
 
     private boolean isOld(Copying download, Edge edge) {
@@ -291,6 +307,10 @@ final class Relay extends Copy {
             return Times.NEVER;
         } else if (root) {
             return awaitedUs(download, edge) + (download.sequence > edge.sequence() ? GRACE_US : 0);
+        } else if (reel.isOfParts()) {
+            return level == 1 && !isOld(download, edge)
+                    ? awaitedUs(download, edge) + (long) (patience * PART_PATIENCE_US)
+                    : Times.NEVER;
         }
         return download.rung == 0
                         && level == 1
@@ -301,7 +321,7 @@ final class Relay extends Copy {
 
     /** A segment is pressed for until it is so many behind the edge, which leaves it two tries at least. */
     private int pursued() {
-        return (int) Math.max(2, Math.ceilDiv(2 * DUE_US, reel.periodUs()));
+        return (int) Math.max(2, Math.ceilDiv(reel.isOfParts() ? PART_WANTED_US : 2 * DUE_US, reel.periodUs()));
     }
 
     /** Keeps what has come, in place of any less of it. A verified chunk also proves that the segment is published. */
@@ -327,7 +347,7 @@ final class Relay extends Copy {
     }
 
     private int kept() {
-        return Math.min(most(), Math.max(USUALLY_KEPT, behind + 4));
+        return reel.isOfParts() ? most() : Math.min(most(), Math.max(USUALLY_KEPT, behind + 4));
     }
 
     private int most() {

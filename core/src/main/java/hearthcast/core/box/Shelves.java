@@ -1,8 +1,10 @@
 package hearthcast.core.box;
 
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.HomeCounter;
@@ -47,6 +49,18 @@ final class Shelves {
 
     boolean holds(long segment) {
         return Shelf.covers(segment, link.directory().catalog(), cellsByShelf::get);
+    }
+
+    /** The set that it has of this rung of a run. */
+    int slivers(Reel reel, int rung) {
+        int set = 0;
+        if (reel.suitsSlivers(rung)) {
+            int cell = reel.cell(rung);
+            for (int sliver = 0; sliver < Sliver.KINDS; sliver++) {
+                set |= (cells(Shelf.sliver(Shelf.of(reel.key()), sliver)) & cell) == 0 ? 0 : 1 << sliver;
+            }
+        }
+        return set;
     }
 
     long usedBytes() {
@@ -98,11 +112,18 @@ final class Shelves {
         set(shelf, cells(shelf) | cell);
     }
 
+    void remove(int shelf, int cells) {
+        followCatalog();
+        set(shelf, cells(shelf) & ~Shelf.withDependants(cells));
+    }
+
     void onLost(long segment) {
         Title title = followCatalog().title(SegmentKey.title(segment));
-        if (title != null && holds(segment)) {
-            int shelf = Shelf.of(segment);
-            set(shelf, cells(shelf) & ~Shelf.cellsFrom(title, SegmentKey.track(segment)));
+        // A light track may be on a whole shelf and on one that is cut from it.
+        while (title != null && holds(segment)) {
+            int own = Shelf.of(segment);
+            int shelf = (cells(own) & Shelf.cell(title, SegmentKey.track(segment))) != 0 ? own : Shelf.light(own);
+            remove(shelf, Shelf.cell(title, SegmentKey.track(segment)));
         }
     }
 

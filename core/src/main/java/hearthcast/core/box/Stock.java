@@ -2,7 +2,7 @@ package hearthcast.core.box;
 
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Pools;
 import hearthcast.protocol.transfer.Segment;
@@ -48,6 +48,8 @@ final class Stock implements RunCopy.Store {
                 held.segments()[rung] = -1;
                 any = true;
             }
+            held.slivers()[rung] = shelves.slivers(reel, rung);
+            any |= held.slivers()[rung] != 0;
         }
         return any ? held : null;
     }
@@ -58,6 +60,12 @@ final class Stock implements RunCopy.Store {
         int rung = copy == null || !SegmentKey.isWellFormed(segment) ? -1 : copy.reel.rung(segment);
         int carried = copy == null ? 0 : copy.chunks(rung, SegmentKey.sequence(segment));
         return carried == 0 && shelves.holds(segment) ? -1 : carried;
+    }
+
+    /** Those, and its slivers. */
+    long pieces(Reel reel, long segment) {
+        return Sliver.piecesOfStripe(chunks(reel, segment))
+                | Sliver.piecesOfSet(shelves.slivers(reel, reel.rung(segment)));
     }
 
     boolean has(long segment) {
@@ -92,7 +100,7 @@ final class Stock implements RunCopy.Store {
 
     @Override
     public boolean isShelved(Reel reel, int rung) {
-        return (shelves.cells(Shelf.of(reel.key())) & reel.cell(rung)) != 0;
+        return shelves.holds(reel.segment(rung, reel.first()));
     }
 
     @Override
@@ -118,6 +126,16 @@ final class Stock implements RunCopy.Store {
         if (!has(segment)) {
             cache.remove(segment);
         }
+    }
+
+    @Override
+    public void passOn(long segment, int end, Segment part) {
+        cache.relay(segment, 0, end, part);
+    }
+
+    @Override
+    public void stopPassing(long segment) {
+        cache.unrelay(segment, 0);
     }
 
     @Override

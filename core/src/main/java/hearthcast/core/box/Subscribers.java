@@ -43,21 +43,27 @@ final class Subscribers {
         this.host = host;
     }
 
-    /** @param relay null if the box does not relay the guest's reel */
-    void onSubscribe(Guest guest, @Nullable Relay relay, SubscribeDecoder list) {
+    /**
+     * @param isCarried whether the box has or is getting any of the guest's reel
+     * @param relay null unless that is a channel
+     */
+    void onSubscribe(Guest guest, boolean isCarried, @Nullable Relay relay, SubscribeDecoder list) {
         long now = link.nowUs();
         Subscriber known = find(guest);
         Subscriber child = known != null ? known : new Subscriber(guest);
         child.renew(guest, list, now);
-        if (relay == null || (known == null && guest.isForCopy() && !hasPlace(relay))) {
+        // A run's child takes what it can get for a few seconds, and has no steady rate.
+        child.bytesPerS = guest.isForCopy() && relay != null ? relay.bytesPerS() : 0;
+        if (!isCarried || (known == null && guest.isForCopy() && !hasPlace(child))) {
             all.remove(child);
             guest.feed(false, 0, 0);
             return;
         } else if (known == null) {
             all.add(child);
         }
-        child.bytesPerS = guest.isForCopy() ? relay.bytesPerS() : 0;
-        child.tellWishes(relay, now);
+        if (relay != null) {
+            child.tellWishes(relay, now);
+        }
         link.env().wakeAt(now);
     }
 
@@ -117,8 +123,8 @@ final class Subscribers {
         return next;
     }
 
-    private boolean hasPlace(Relay relay) {
-        double bytesPerS = relay.bytesPerS();
+    private boolean hasPlace(Subscriber next) {
+        double bytesPerS = next.bytesPerS;
         int taken = 0;
         for (Subscriber child : all) {
             bytesPerS += child.bytesPerS;

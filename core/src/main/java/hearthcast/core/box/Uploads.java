@@ -10,8 +10,8 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Ticket;
-import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Honoured;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +29,13 @@ final class Uploads implements Source {
     interface Host {
         boolean isLending();
 
-        /** The chunks of this segment that the box can send. */
-        int chunks(Reel reel, long segment);
+        /** Those of this segment that the box can send. */
+        long pieces(Reel reel, long segment);
 
         void onUsed(Guest guest, int rung);
     }
+
+    final SentByIsp sent = new SentByIsp();
 
     private final HomeLink link;
     private final Host host;
@@ -79,7 +81,7 @@ final class Uploads implements Source {
         }
         if (index < guest.leases
                 || !guest.mayTake(ticket.segment())
-                || (Chunks.mask(first, end) & ~host.chunks(guest.reel, ticket.segment())) != 0) {
+                || (Pieces.mask(first, end) & ~host.pieces(guest.reel, ticket.segment())) != 0) {
             // The holder is out of date.
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
@@ -93,7 +95,7 @@ final class Uploads implements Source {
         leases.add(lease);
         guest.leases = index + 1;
         guest.isServed = true;
-        subscribers.onLeased(guest, ticket.segment(), Chunks.mask(first, end));
+        subscribers.onLeased(guest, ticket.segment(), (int) Pieces.mask(first, end));
         link.counters().increment(HomeCounter.UPLOADS);
         link.env().wakeUrgentlyAt(lease.expiresUs);
         return lease;
@@ -223,6 +225,7 @@ final class Uploads implements Source {
 
         @Override
         protected void onProof(Proof proof) {
+            sent.add(guest.grant, Math.min(proof.bytes(), Run.leaseBytes(ticket.mint())));
             if (!Run.isPaid(ticket.mint())) {
                 return;
             } else if (proof.bytes() > Run.leaseBytes(ticket.mint())
@@ -240,6 +243,7 @@ final class Uploads implements Source {
                     ticket.mint(),
                     proof.proof(),
                     Receipt.OF_RUN);
+
             outbox.add(alone, alone.asTotal(proof.totalBytes(), proof.totalProof()));
         }
     }

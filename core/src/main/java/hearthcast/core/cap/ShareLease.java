@@ -186,6 +186,11 @@ public final class ShareLease<S> {
         return usable;
     }
 
+    /** What it is sure to keep for so long, if its directory stays. A pact may take a surplus away at any moment. */
+    public long lastingBytesPerS(long nowUs, long forUs) {
+        return Math.min(table.terms().evenBytesPerS(), Math.min(bytesPerS(nowUs), bytesPerS(nowUs + forUs)));
+    }
+
     /**
      * Whether it may tell control that it keeps to its table. Not while another origin may be sending under a pact on
      * older terms, since only what this one still holds covers that.

@@ -69,6 +69,8 @@ public final class ShareWarden<S> {
 
     private final Map<Long, Cut<S>> cuts = new TreeMap<>();
 
+    private Set<Integer> heldBack = Set.of();
+
     public ShareWarden(long nowUs) {
         startedUs = nowUs;
     }
@@ -82,6 +84,11 @@ public final class ShareWarden<S> {
             presentSinceUs.put(origin, nowUs);
         }
         heardUs.put(origin, nowUs);
+    }
+
+    /** These count as standing back, whatever they say themselves. */
+    public void holdBack(Set<Integer> origins) {
+        heldBack = origins;
     }
 
     public void onVersion(Inquiry<S> inquiry, long version) {
@@ -103,6 +110,7 @@ public final class ShareWarden<S> {
         for (int origin = 0; origin < table.holdings().size(); origin++) {
             Tenure tenure = table.tenure(origin);
             ShareLease.Footing footing = isPresent(origin, nowUs) ? footings.get(origin) : ShareLease.Footing.DEAF;
+            footing = heldBack.contains(origin) ? ShareLease.Footing.STANDING_BACK : footing;
             boolean isGone =
                     nowUs - heardUs.getOrDefault(origin, startedUs) > ABSENT_US && tenure.endsWithout(steady | stopped);
             if (tenure.presence() == Presence.ABSENT && footing == ShareLease.Footing.RETURNING) {

@@ -1,10 +1,17 @@
 package hearthcast.core.catalog;
 
+import hearthcast.core.isp.IspTable;
+
 /** A node's latest copy of what control has signed. Calls are cheap and return immutable values. */
 public interface Directory {
     Topology topology();
 
     Catalog catalog();
+
+    /** Only servers have one. It is the same object until it changes. */
+    default IspTable isps() {
+        return IspTable.NONE;
+    }
 
     /**
      * A sealed message has named something that this copy lacks, so it may be old. It does not block, and may be called for

@@ -27,7 +27,9 @@ public final class Reel {
     public static final int SLOW_ROOT = 253;
 
     /** A rung that the top one outweighs so many times is not worth four transfers. */
-    private static final int SMALL_RUNG = 8;
+    static final int SMALL_RUNG = 8;
+
+    private static final int PARENTS_FOR_PARTS = 4;
 
     /** In a {@link #name}, this bit tells a channel's run from its edge. No segment's key has it. */
     private static final long PAST = 1L << 31;
@@ -36,17 +38,24 @@ public final class Reel {
     private final int[] tracks;
     private final int first;
 
+    /** By rung, and null unless it is of parts. A title works these out anew whenever it is asked. */
+    private final Track @Nullable [] partTracks;
+
     /** For a channel's run, the sequence number after the last whole run that is known of. Otherwise 0. */
     private final int pastEnd;
 
     private Reel(Title title, int track, int sequence, int pastEnd) {
         this.pastEnd = pastEnd;
         this.title = title;
+
         int top = title.top(track);
         tracks = new int[title.rungsBelow(top) + 1];
         for (int rung = top(), next = top; rung >= 0; rung--, next = title.descend(next, 1)) {
             tracks[rung] = next;
         }
+        partTracks = title.isPartTrack(track)
+                ? Arrays.stream(tracks).mapToObj(title::track).toArray(Track[]::new)
+                : null;
         first = isLive() ? 0 : sequence - sequence % Shelf.RUN;
     }
 
@@ -67,7 +76,9 @@ public final class Reel {
     /** The run of this channel that has the segment. Null unless all of that is published, given the newest that is. */
     public @Nullable Reel past(int sequence, int newest) {
         int end = (int) ((newest + 1L) / Shelf.RUN * Shelf.RUN);
-        return title.live() && !isOfKeys() && sequence < end ? new Reel(title, tracks[top()], sequence, end) : null;
+        return title.live() && !isOfKeys() && !isOfParts() && sequence < end
+                ? new Reel(title, tracks[top()], sequence, end)
+                : null;
     }
 
     /** The segments of the run that starts with this one, on its track. None unless it is published on demand. */
@@ -131,6 +142,29 @@ public final class Reel {
         return title.live() && !isPast();
     }
 
+    /** Whether its "segments" are the parts of a channel's, which must be in a home a second or two after they are made. */
+    public boolean isOfParts() {
+        return partTracks != null;
+    }
+
+    /** How many relays one relay is fed from. With parts there is no time to find another, so some must outlive an outage. */
+    public int parents() {
+        return isOfParts() ? PARENTS_FOR_PARTS : 2;
+    }
+
+    /** About how many of its parts make a segment. */
+    public int partsPerSegment() {
+        return !isOfParts()
+                ? 1
+                : Math.max(
+                        1,
+                        Math.round(title.tracks()
+                                        .get(Track.segmentsOf(tracks[top()]))
+                                        .segmentMs()
+                                * 1e3f
+                                / (float) periodUs()));
+    }
+
     /** Whether it is a run of a channel. */
     public boolean isPast() {
         return pastEnd > 0;
@@ -185,7 +219,7 @@ public final class Reel {
     }
 
     public Track track(int rung) {
-        return Objects.requireNonNull(title.track(tracks[rung]));
+        return partTracks != null ? partTracks[rung] : Objects.requireNonNull(title.track(tracks[rung]));
     }
 
     /** Of a mean segment. */
@@ -220,6 +254,11 @@ public final class Reel {
     /** Whether its lowest rung costs little beside the title's largest track, as audio does. A lone rung of video does not. */
     public boolean isCheap() {
         return title.tracks().stream().anyMatch(other -> bytes(0) * SMALL_RUNG <= other.segmentBytes());
+    }
+
+    /** Whether shelves may hold this rung in slivers. */
+    public boolean suitsSlivers(int rung) {
+        return !title.live() && !isOfKeys() && Sliver.suits(title, tracks[rung]);
     }
 
     /** The bit of the cell, on the run's shelf, that holds this rung. None holds a channel's. */

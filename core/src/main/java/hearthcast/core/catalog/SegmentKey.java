@@ -50,6 +50,7 @@ public final class SegmentKey {
     }
 
     public static String format(long key) {
-        return title(key) + "/" + track(key) + "/" + sequence(key);
+        String segment = title(key) + "/" + track(key) + "/" + sequence(Sliver.segment(key));
+        return Sliver.isKey(key) ? segment + "-" + Sliver.number(key) : segment;
     }
 }

@@ -9,9 +9,18 @@ package hearthcast.core.catalog;
  * @param largestBytes no segment is larger, which bounds the credit for a lease; 0 if unknown
  * @param lowerUnproven whether {@code lower} may number each moment otherwise. A player that goes by its playlists can be
  *     steered there, but one segment must not be put for another.
+ * @param partMs how long the parts last in which a live track's segments are also published, as they are made; 0 if they
+ *     are not. See {@link #partsOf}.
  */
 public record Track(
-        int kbps, int segmentBytes, int segmentMs, int segments, int lower, int largestBytes, boolean lowerUnproven) {
+        int kbps,
+        int segmentBytes,
+        int segmentMs,
+        int segments,
+        int lower,
+        int largestBytes,
+        boolean lowerUnproven,
+        int partMs) {
     public static final int NONE = -1;
 
     /** The track of a title's decryption keys. It is in no title's list, and only the origin ever holds or sends it. */
@@ -22,6 +31,12 @@ public record Track(
      * without homes' having to hear of a new catalogue.
      */
     public static final int DELTAS = KEYS - 1;
+
+    /** Part tracks begin here. Like {@link #DELTAS} they are not listed, so homes that know no parts never meet them. */
+    private static final int FIRST_OF_PARTS = SegmentKey.MAX_TRACKS / 2;
+
+    /** A title with more tracks than this has no numbers left for parts. */
+    public static final int MOST_WITH_PARTS = DELTAS - FIRST_OF_PARTS;
 
     /** The size of what a live track has where its encoder lost a segment. */
     public static final int GAP_BYTES = 1;
@@ -37,7 +52,38 @@ public record Track(
         this(kbps, segmentBytes, segmentMs, segments, lower, largestBytes, false);
     }
 
+    public Track(
+            int kbps,
+            int segmentBytes,
+            int segmentMs,
+            int segments,
+            int lower,
+            int largestBytes,
+            boolean lowerUnproven) {
+        this(kbps, segmentBytes, segmentMs, segments, lower, largestBytes, lowerUnproven, 0);
+    }
+
+    /** The number of the track that has this one's parts, if {@link Title#hasParts}. Each begins with a {@link PartHeader}. */
+    public static int partsOf(int track) {
+        return track + FIRST_OF_PARTS;
+    }
+
+    /** Undoes {@link #partsOf}. */
+    public static int segmentsOf(int partTrack) {
+        return partTrack - FIRST_OF_PARTS;
+    }
+
     public Track withLowerUnproven() {
-        return new Track(kbps, segmentBytes, segmentMs, segments, lower, largestBytes, true);
+        return new Track(kbps, segmentBytes, segmentMs, segments, lower, largestBytes, true, partMs);
+    }
+
+    public Track withPartMs(int partMs) {
+        return new Track(kbps, segmentBytes, segmentMs, segments, lower, largestBytes, lowerUnproven, partMs);
+    }
+
+    /** Its part track, on which each part counts as a segment. */
+    Track inParts(int lowerPartTrack) {
+        int bytes = (int) ((long) segmentBytes * partMs / Math.max(partMs, segmentMs));
+        return new Track(kbps, Math.max(1, bytes), partMs, 0, lowerPartTrack, largestBytes, lowerUnproven);
     }
 }

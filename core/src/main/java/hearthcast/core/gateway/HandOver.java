@@ -10,7 +10,7 @@ import hearthcast.core.catalog.Track;
  * the advised one is just too slow for that rung. No lower pace is used to hold a player, because it would be slower to climb
  * back. Rungs count at their mean rates, the least that any player takes them for.
  */
-final class HandOver {
+public final class HandOver {
     /** A player loses a little time between segments, so one that takes all of its playing time drains the buffer. */
     private static final double MOST_OF_PLAYING_TIME = 0.99;
 
@@ -30,7 +30,7 @@ final class HandOver {
      * @param spareUs what the player's buffer can afford beyond the segment's playing time. It then steps down sooner,
      *     and lives on its buffer while others need the supply.
      */
-    static int delayUs(Title title, int track, int advised, int bytes, long spareUs) {
+    public static int delayUs(Title title, int track, int advised, int bytes, long spareUs) {
         int above = above(title, advised);
         if (above == Track.NONE) {
             return 0;

@@ -13,8 +13,8 @@ public final class LiveViewers {
 
     private LiveViewers() {}
 
-    /** For a viewer's transfer that is due in this time. */
+    /** For a viewer's transfer that is due in this time. Relays of parts have a rank that no viewer's upper rung is above. */
     public static boolean waitsForRelays(Reel reel, int rung, int dueUs) {
-        return reel.isLive() && rung > 0 && dueUs >= LAST_TRY_SHARE * (double) reel.periodUs();
+        return reel.isLive() && !reel.isOfParts() && rung > 0 && dueUs >= LAST_TRY_SHARE * (double) reel.periodUs();
     }
 }

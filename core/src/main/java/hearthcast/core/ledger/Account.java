@@ -29,14 +29,17 @@ public final class Account {
         FRESH,
         REPEAT,
         TOO_OLD,
-        /** See {@link Doubt.Limit#WAIT}. */
+        /** See {@link UnreconciledRestore.Limit#WAIT}. */
         NOT_NOW,
 
         /** Fresh, though a later start of the box has been credited. */
         OVERTAKEN,
 
         /** A total of which some leases have been credited, and some have not. */
-        PARTLY_CREDITED;
+        PARTLY_CREDITED,
+
+        /** It has to wait, since its box has too many recent starts; see {@link Retention.ByAge}. */
+        NO_ROOM;
 
         boolean isFresh() {
             return this == FRESH || this == OVERTAKEN;

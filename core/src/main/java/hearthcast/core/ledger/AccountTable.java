@@ -79,14 +79,14 @@ final class AccountTable {
     }
 
     /** In an account, or in a record of {@link BlindStarts} if the term is of one, by the rules of that version of the log. */
-    Account.Outcome remember(int slot, long term, int depth, int number, int form, int version, long receipts) {
+    Account.Outcome remember(int slot, long term, int depth, int number, int form, int version, Retention retention) {
         Records page = pages.get(slot / PAGE_ACCOUNTS);
         int record = slot % PAGE_ACCOUNTS;
         if (TermIds.isBlind(term)) {
-            return BlindStarts.remember(page, record, term, number, form, receipts, version == LedgerEntry.VERSION);
+            return BlindStarts.remember(page, record, term, number, form, retention, version == LedgerEntry.VERSION);
         }
         return version == LedgerEntry.VERSION
-                ? OpenStarts.remember(page, record, term, depth, number, form, receipts)
+                ? OpenStarts.remember(page, record, term, depth, number, form, retention)
                 : OpenStarts.rememberHighestOnly(page, record, term, depth, number, form);
     }
 

@@ -19,9 +19,10 @@ public sealed class Accounts permits OldAccounts {
 
     // The reconcilers change these two.
     Periods periods;
-    Doubt doubt;
+    UnreconciledRestore doubt;
 
     private List<Ancestry.Fork> forks;
+    private int ticks;
     private long receipts;
     private long bytes;
 
@@ -34,6 +35,7 @@ public sealed class Accounts permits OldAccounts {
         this.periods = preamble.periods();
         this.doubt = preamble.doubt();
         this.forks = preamble.forks();
+        this.ticks = preamble.ticks();
     }
 
     public void restore(Records chunk) {
@@ -51,7 +53,7 @@ public sealed class Accounts permits OldAccounts {
      * For accounts from a backup. No period closes until a {@link Settlement} says what was paid since.
      *
      * @param hasLatestClose whether the restore saw the latest close, and these accounts are no older
-     * @param isCaughtUp see {@link Doubt.Basis}
+     * @param isCaughtUp see {@link UnreconciledRestore.Basis}
      */
     public Accounts doubted(boolean hasLatestClose, boolean isCaughtUp) {
         reconciler.doubt(hasLatestClose, isCaughtUp);
@@ -82,7 +84,7 @@ public sealed class Accounts permits OldAccounts {
         }
         boolean waits = doubt.isFull();
         table.findOrOpen(entry.boxes, entry.runs, slots);
-        byte[] result = new byte[entry.claims + entry.recalls * Long.BYTES];
+        byte[] result = new byte[entry.claims + 2 * entry.recalls * Long.BYTES];
         // Apart from crediting, so that the copies' cache misses overlap.
         for (int run = 0; run < entry.runs; run++) {
             beforeChange(slots[run]);
@@ -95,12 +97,15 @@ public sealed class Accounts permits OldAccounts {
                 }
             }
         }
-        ByteBuffer highestTerms = ByteBuffer.wrap(result).position(entry.claims);
+        ByteBuffer answers = ByteBuffer.wrap(result).position(entry.claims);
         for (int recall = 0; recall < entry.recalls; recall++) {
-            highestTerms.putLong(termToOutrank(entry.recalled[recall]));
+            answers.putLong(termToOutrank(entry.recalled[recall]));
+        }
+        for (int recall = 0; recall < entry.recalls; recall++) {
+            answers.putLong(balance(entry.recalled[recall]).receipts());
         }
         if (!reconciler.recallsRestore()) {
-            doubt = Doubt.none();
+            doubt = UnreconciledRestore.none();
         }
         return result;
     }
@@ -118,13 +123,18 @@ public sealed class Accounts permits OldAccounts {
     }
 
     public Scan scan() {
-        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks));
+        Scan scan = new Scan(table, new Preamble(periods, doubt.copy(), forks, ticks));
         scans.add(scan);
         return scan;
     }
 
     public Periods periods() {
         return periods;
+    }
+
+    /** See {@link Pendulum}. */
+    public int ticks() {
+        return ticks;
     }
 
     public int boxes() {
@@ -163,11 +173,11 @@ public sealed class Accounts permits OldAccounts {
     }
 
     Account.Outcome remember(int slot, long term, int depth, int number, int form) {
-        return table.remember(slot, term, depth, number, form, entry.version, receipts);
+        return table.remember(slot, term, depth, number, form, entry.version, Retention.of(ticks, receipts));
     }
 
     /** Has a record remember a note's lease. False if it did already. */
-    boolean remembersAnew(Doubt.Note note) {
+    boolean remembersAnew(UnreconciledRestore.Note note) {
         return remember(toChange(note.key()), note.term(), note.depth(), note.number(), note.form())
                 .isFresh();
     }
@@ -219,6 +229,7 @@ public sealed class Accounts permits OldAccounts {
             }
             case Order.Adopt(Records closed, int openPeriod, int known) -> reconciler.adopt(closed, openPeriod, known);
             case Order.Settle(Settlement told) -> reconciler.settle(told);
+            case Order.Tick(int after) -> ticks += after == ticks ? 1 : 0;
             case Order.RollBack(int after) -> {
                 if (after == periods.open() && !reconciler.recallsRestore()) {
                     reconciler.doubt(false, false);
@@ -230,7 +241,7 @@ public sealed class Accounts permits OldAccounts {
     void close(Periods.Closed period, long operatorMs) {
         int open = periods.open();
         periods = periods.close(period, operatorMs);
-        doubt = periods.open() == open ? doubt : Doubt.none();
+        doubt = periods.open() == open ? doubt : UnreconciledRestore.none();
     }
 
     private Account.Outcome credit(int run, int claim) {
@@ -252,7 +263,7 @@ public sealed class Accounts permits OldAccounts {
         boolean isSpare = outcome == Account.Outcome.REPEAT && form == Receipt.OF_RUN && takesSpares();
         if (isSpare || (outcome.isFresh() && doubt.takesNotes())) {
             Earned credit = new Earned(entry.boxes[run], isSpare ? 0 : 1, earned, entry.isCopy(claim) ? earned : 0);
-            doubt.add(new Doubt.Note(credit, term, entry.depths[run], number, form, false));
+            doubt.add(new UnreconciledRestore.Note(credit, term, entry.depths[run], number, form, false));
         }
         return outcome;
     }

@@ -10,9 +10,9 @@ import java.util.stream.LongStream;
  * The memory of credited leases for a box's blind starts (see {@link TermIds}): it lies in a record that only a box
  * with such a start has, stored among the accounts under {@link #key}.
  *
- * <p>The two starts that came last each have a {@link Credited}. Those before them are listed, beside the record or in it,
- * and any other start is new, so starts may come in any order. Only when both lists are full does the lowest become a floor.
- * A listed start is still credited while it is among the {@link RestingStarts}.
+ * <p>The two starts that came last each have a {@link Credited}. Those before them are {@link RestingStarts}, and once forgotten are
+ * listed, beside the record or in it. Any other start is new, so starts may come in any order. Only when both lists are full does the
+ * lowest become a floor.
  */
 final class BlindStarts {
     private static final int LIVE_WORDS = Credited.WORDS + 1;
@@ -34,13 +34,13 @@ final class BlindStarts {
     private long[] ended;
 
     /** Beside the record lie the ended starts. If any has a memory, those follow, and then their count of words, negated. */
-    private BlindStarts(Records records, int record, long receipts) {
+    private BlindStarts(Records records, int record, Retention retention) {
         this.records = records;
         this.record = record;
         long[] beside = records.starts[record];
         int memoryWords = beside.length == 0 ? 0 : (int) Math.max(0, -beside[beside.length - 1]);
         ended = memoryWords == 0 ? beside : Arrays.copyOf(beside, beside.length - 1 - memoryWords);
-        resting = new RestingStarts(LongBuffer.wrap(beside, ended.length, memoryWords), receipts);
+        resting = new RestingStarts(LongBuffer.wrap(beside, ended.length, memoryWords), retention);
     }
 
     /** Negative, as no box's id is. */
@@ -55,17 +55,20 @@ final class BlindStarts {
 
     /** @param keepsEnded false for log entries of 0.5.0 and before */
     static Outcome remember(
-            Records records, int record, long term, int number, int form, long receipts, boolean keepsEnded) {
+            Records records, int record, long term, int number, int form, Retention retention, boolean keepsEnded) {
         long start = TermIds.start(term);
         if (start == start(records, record, PREVIOUS)) {
             return overtaken(credited(records, record, PREVIOUS).remember(term, 0, number, form), form);
         }
         if (start != start(records, record, LATEST)) {
-            BlindStarts others = new BlindStarts(records, record, receipts);
+            BlindStarts others = new BlindStarts(records, record, retention);
             if (others.hasEnded(start)) {
                 return keepsEnded ? overtaken(others.rememberInEnded(term, number, form), form) : Outcome.TOO_OLD;
             }
-            others.makeRoom(keepsEnded);
+            if (others.resting.isFull()) {
+                return Outcome.NO_ROOM;
+            }
+            others.makeRoom(keepsEnded, keepsEnded && retention instanceof Retention.ByAge);
         }
         return credited(records, record, LATEST).remember(term, 0, number, form);
     }
@@ -75,6 +78,10 @@ final class BlindStarts {
     }
 
     private boolean hasEnded(long start) {
+        return isListed(start) || resting.has(highest -> TermIds.start(highest) == start);
+    }
+
+    private boolean isListed(long start) {
         int at = record * Account.WORDS;
         return start <= floor(records, record)
                 || Arrays.binarySearch(records.words, at + ENDED, at + Account.WORDS, start) >= 0
@@ -91,7 +98,8 @@ final class BlindStarts {
         return outcome;
     }
 
-    private void makeRoom(boolean keepsEnded) {
+    /** @param listsForgotten false for the logs of 0.6.0 and before, which list a start at once, and so raise the floor by count */
+    private void makeRoom(boolean keepsEnded, boolean listsForgotten) {
         long[] words = records.words;
         int at = record * Account.WORDS;
         long leaving = start(records, record, PREVIOUS);
@@ -101,14 +109,17 @@ final class BlindStarts {
             memory.words[Account.CREDITED_TOPS] = words[at + PREVIOUS + Credited.WORDS];
             memory.gaps[0] = SkippedLeases.ofPreviousStart(records, record);
             resting.add(memory);
-            resting.trimTo(OpenStarts.KEPT);
+            LongStream forgotten = resting.trimTo(OpenStarts.KEPT);
+            if (listsForgotten) {
+                list(forgotten.map(TermIds::start).filter(start -> !isListed(start)));
+            }
         }
-        if (leaving != 0 && ended.length < MOST_BESIDE) {
-            ended = LongStream.concat(Arrays.stream(ended), LongStream.of(leaving))
-                    .sorted()
-                    .toArray();
-        } else {
-            endWithin(records, record, leaving);
+        if (!listsForgotten) {
+            if (leaving != 0 && ended.length < MOST_BESIDE) {
+                list(LongStream.of(leaving));
+            } else {
+                endWithin(records, record, leaving);
+            }
         }
         save();
         SkippedLeases.onNewStart(records, record);
@@ -116,12 +127,22 @@ final class BlindStarts {
         Arrays.fill(words, at + LATEST, at + LATEST + LIVE_WORDS, 0);
     }
 
+    /** The lowest make room. */
+    private void list(LongStream starts) {
+        long[] all = LongStream.concat(Arrays.stream(ended), starts).sorted().toArray();
+        int excess = Math.max(0, all.length - MOST_BESIDE);
+        Arrays.stream(all, 0, excess).forEach(start -> endWithin(records, record, start));
+        ended = Arrays.copyOfRange(all, excess, all.length);
+    }
+
     private void save() {
-        long[] memories = resting.words().toArray();
-        LongStream tail = memories.length == 0
-                ? LongStream.empty()
-                : LongStream.concat(Arrays.stream(memories), LongStream.of(-memories.length));
-        records.starts[record] = Records.words(LongStream.concat(Arrays.stream(ended), tail));
+        int words = resting.words();
+        if (words == 0) {
+            records.starts[record] = ended;
+        } else {
+            LongBuffer beside = LongBuffer.allocate(ended.length + words + 1).put(ended);
+            records.starts[record] = resting.writeTo(beside).put(-words).array();
+        }
     }
 
     /** Lists a start in the record itself, in place of the lowest. */

@@ -10,7 +10,7 @@ import java.util.List;
 final class EarlierReconciler {
     private final Accounts accounts;
 
-    /** {@link Doubt.Carried}, as those entries number it. */
+    /** {@link UnreconciledRestore.Carried}, as those entries number it. */
     enum Carried {
         UNKNOWN,
         /** The notes have been held against the latest close. */
@@ -25,10 +25,10 @@ final class EarlierReconciler {
 
     /** Adopts the memory of leases, but no balances, from the accounts as a forgotten close left them. */
     void rememberPaid(Records closed) {
-        Doubt doubt = accounts.doubt;
+        UnreconciledRestore doubt = accounts.doubt;
         for (int record = 0; doubt.takesNotes() && record < closed.size(); record++) {
             Account theirs = new Account(closed, record);
-            List<Doubt.Note> notes = doubt.of(theirs.box());
+            List<UnreconciledRestore.Note> notes = doubt.of(theirs.box());
             if (notes.isEmpty() || notes.getFirst().hasLease()) {
                 accounts.rememberAs(theirs);
                 doubt.keepOnly(theirs.box(), unpaid(notes));
@@ -40,7 +40,9 @@ final class EarlierReconciler {
     void reconcile(List<String> paid, Carried carried) {
         boolean wasRestored = accounts.periods.inDoubt();
         if (!paid.stream().allMatch(accounts.periods::knows)) {
-            Doubt doubt = wasRestored ? accounts.doubt : new Doubt(accounts.open(), Doubt.Limit.WAIT, List.of());
+            UnreconciledRestore doubt = wasRestored
+                    ? accounts.doubt
+                    : new UnreconciledRestore(accounts.open(), UnreconciledRestore.Limit.WAIT, List.of());
             if (!isSettled(doubt.carry(), carried)) {
                 return;
             }
@@ -52,9 +54,11 @@ final class EarlierReconciler {
                     && carried != Carried.CHECKED
                     && doubt.takesNotes()
                     && doubt.carry() != GroupStanding.Carry.UNNOTED;
-            accounts.doubt = keepsNotes ? new Doubt(List.of(), Doubt.Limit.FORGET, doubt.notes()) : Doubt.none();
+            accounts.doubt = keepsNotes
+                    ? new UnreconciledRestore(List.of(), UnreconciledRestore.Limit.FORGET, doubt.notes())
+                    : UnreconciledRestore.none();
         } else if (wasRestored) {
-            accounts.doubt = Doubt.none();
+            accounts.doubt = UnreconciledRestore.none();
         }
         accounts.periods = accounts.periods.reconciled(paid);
     }
@@ -67,9 +71,9 @@ final class EarlierReconciler {
         };
     }
 
-    private List<Doubt.Note> unpaid(List<Doubt.Note> notes) {
-        List<Doubt.Note> unpaid = new ArrayList<>();
-        for (Doubt.Note note : notes) {
+    private List<UnreconciledRestore.Note> unpaid(List<UnreconciledRestore.Note> notes) {
+        List<UnreconciledRestore.Note> unpaid = new ArrayList<>();
+        for (UnreconciledRestore.Note note : notes) {
             if (accounts.remembersAnew(note)) {
                 unpaid.add(note);
             } else {

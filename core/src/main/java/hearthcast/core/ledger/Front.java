@@ -8,8 +8,8 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
-import hearthcast.protocol.message.RecallDecoder;
-import hearthcast.protocol.message.RecalledEncoder;
+import hearthcast.protocol.message.AskHighestTermDecoder;
+import hearthcast.protocol.message.HighestTermEncoder;
 import hearthcast.protocol.message.RedirectEncoder;
 import hearthcast.protocol.message.SettledEncoder;
 import hearthcast.protocol.message.SubmitDecoder;
@@ -61,8 +61,8 @@ public final class Front implements Node {
     private final Outbound outbound = new Outbound();
     private final SubmitDecoder submit = new SubmitDecoder();
     private final SettledEncoder settled = new SettledEncoder();
-    private final RecallDecoder recall = new RecallDecoder();
-    private final RecalledEncoder recalled = new RecalledEncoder();
+    private final AskHighestTermDecoder recall = new AskHighestTermDecoder();
+    private final HighestTermEncoder recalled = new HighestTermEncoder();
     private final RedirectEncoder redirect = new RedirectEncoder();
     private final Mac mac = new Mac();
     private final LedgerEntry entry = new LedgerEntry();
@@ -96,7 +96,7 @@ public final class Front implements Node {
             counters.increment(FrontCounter.UNAUTHENTIC);
             return;
         }
-        if (inbound.type() == RecallDecoder.TEMPLATE_ID) {
+        if (inbound.type() == AskHighestTermDecoder.TEMPLATE_ID) {
             onRecall(length, from);
         } else {
             onSubmit(from, keyring);
@@ -132,13 +132,13 @@ public final class Front implements Node {
 
     /** Goes through the log like a batch, so that a deposed leader cannot answer from stale accounts. */
     private void onRecall(int length, long from) {
-        if (length < Submitter.RECALL_BYTES || !readRecall()) {
+        if (length < Submitter.LEAST_RECALL_BYTES || !readRecall()) {
             counters.increment(FrontCounter.MALFORMED);
             return;
         }
         Waiting.Batch request = arrived(from, recall.batch(), 0);
         if (admit(request)) {
-            gathering.recalls.add(request);
+            gathering.recalls.add(new Waiting.Recall(request, length >= Submitter.RECALL_BYTES));
             entry.recall(request.box());
         }
     }
@@ -160,6 +160,9 @@ public final class Front implements Node {
     private boolean admit(Waiting.Batch batch) {
         if (HomeId.ledgerGroup(batch.box()) != group) {
             counters.increment(FrontCounter.WRONG_GROUP);
+        } else if (env.isBackedUp()) {
+            // Not even a refusal could leave. The box keeps its receipts, and sends them again.
+            counters.increment(FrontCounter.SHED);
         } else if (log.leader() != replica && !log.relays(batch.id() ^ batch.box())) {
             turnAway(batch, FrontCounter.REDIRECTED);
         } else if (uncommittedEntries >= MAX_UNCOMMITTED_ENTRIES) {
@@ -286,7 +289,7 @@ public final class Front implements Node {
             public void onFailed() {
                 uncommittedEntries--;
                 waiting.batches.forEach(batch -> turnAway(batch, FrontCounter.UNCOMMITTED));
-                waiting.recalls.forEach(request -> turnAway(request, FrontCounter.UNCOMMITTED));
+                waiting.recalls.forEach(asked -> turnAway(asked.request(), FrontCounter.UNCOMMITTED));
             }
         });
     }
@@ -307,6 +310,8 @@ public final class Front implements Node {
                     verdicts.next().verdict(counted(fault)).remarks().clear();
                 } else if (outcome(result[claim++]) == Account.Outcome.NOT_NOW) {
                     undecided = FrontCounter.SHED;
+                } else if (outcome(result[claim - 1]) == Account.Outcome.NO_ROOM) {
+                    undecided = FrontCounter.TOO_MANY_STARTS;
                 } else {
                     Account.Outcome outcome = outcome(result[claim - 1]);
                     verdicts.next()
@@ -327,12 +332,21 @@ public final class Front implements Node {
             }
         }
         ByteBuffer highestTerms = ByteBuffer.wrap(result).position(claim);
-        for (Waiting.Batch request : waiting.recalls) {
+        // Empty if it was relayed to a leader of 0.6.0.
+        ByteBuffer counts = ByteBuffer.wrap(result).position(claim + waiting.recalls.size() * Long.BYTES);
+        for (Waiting.Recall asked : waiting.recalls) {
+            Waiting.Batch request = asked.request();
             long term = highestTerms.getLong();
             // A box of an earlier release counts up from any answer, so each of its starts needs another.
             outbound.begin(recalled)
                     .batch(request.id())
                     .term(TermIds.isBlind(term) ? Math.max(term, TermIds.blindAt(env.wallMs())) : term);
+            if (counts.hasRemaining()) {
+                long receipts = counts.getLong();
+                if (asked.hasRoomForCount()) {
+                    recalled.earnedCount(1).next().receipts(receipts);
+                }
+            }
             if (mac.useHomeKey(keyring, request.epoch(), request.box())) {
                 answer(request, recalled);
                 counters.increment(FrontCounter.RECALLED);

@@ -15,6 +15,8 @@ public enum FrontCounter {
     UNCOMMITTED,
     /** Batches turned away because they name a key epoch or a form of receipt that this replica has yet to learn. */
     KEYS_BEHIND,
+    /** Batches turned away until some of their box's starts are old enough to be forgotten. */
+    TOO_MANY_STARTS,
     /** Boxes told their highest term. */
     RECALLED,
     SETTLED,

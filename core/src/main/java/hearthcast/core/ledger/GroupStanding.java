@@ -7,7 +7,7 @@ package hearthcast.core.ledger;
  * @param takesNotes whether it has noted every lease credited since, and so can {@link LedgerEntry#adopting adopt} a close
  */
 public record GroupStanding(
-        Periods periods, Doubt.Basis basis, boolean recallsRestore, boolean takesNotes, Carry carry) {
+        Periods periods, UnreconciledRestore.Basis basis, boolean recallsRestore, boolean takesNotes, Carry carry) {
     /** Credit that was given after one restore, and came back in the backup of the next. */
     public enum Carry {
         NONE,

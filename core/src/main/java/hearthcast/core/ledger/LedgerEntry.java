@@ -25,21 +25,25 @@ import org.jspecify.annotations.Nullable;
  * SETTLE     a {@link Settlement}: carried u8, acceptsReplays u8, its end as two i64, receipts i64, a count i32 of forks, each two i64, a count
  *            i32 of names shown, then all names in UTF-8 with a space between them
  * ROLL_BACK  periods closed before it i32
+ * TICK       ticks before it i32; see {@link Pendulum}
  * </pre>
  *
  * Claims are receipts whose mint and proof have been checked; neither is logged. A run without claims is a recall: it
  * changes nothing, and asks for the box's highest term. An entry's result is an outcome byte for each claim, then that
- * term for each recall.
+ * term for each recall, then each one's count of receipts.
  */
 public final class LedgerEntry {
+    /** That of all but ticks, so that a replica of 0.6.0 can share the log until the first. */
     public static final byte VERSION = 6;
+
+    public static final byte TICK_VERSION = 7;
 
     /** That of 0.5.0. Its entries have no {@link Moment}, and keep their own rules; see {@link OpenStarts}. */
     static final byte PREVIOUS_VERSION = 5;
 
     static final int MAX_CLAIMS = 8_192;
 
-    /** Added to the outcome of a total whose leases are wanted one by one too; see {@link Doubt#takesSpares}. */
+    /** Added to the outcome of a total whose leases are wanted one by one too; see {@link UnreconciledRestore#takesSpares}. */
     static final byte PROVISIONAL = 0x40;
 
     static final byte CLAIMS = 1;
@@ -47,6 +51,7 @@ public final class LedgerEntry {
     static final byte ADOPT = 5;
     static final byte SETTLE = 6;
     static final byte ROLL_BACK = 7;
+    private static final byte TICK = 9;
 
     private static final int MARK = Integer.MIN_VALUE;
     private static final int TOTALS = 0x80;
@@ -125,6 +130,11 @@ public final class LedgerEntry {
      */
     public static byte[] rollingBack(int after) {
         return begin(ROLL_BACK, Integer.BYTES).putInt(after).array();
+    }
+
+    /** Moves the group's clock on by one, if it still shows so many ticks. */
+    public static byte[] ticking(int after) {
+        return begin(TICK, Integer.BYTES).put(0, TICK_VERSION).putInt(after).array();
     }
 
     /** Whether this is an entry that a front of the group could have made. */
@@ -229,7 +239,7 @@ public final class LedgerEntry {
             ByteBuffer in = entry.slice();
             version = in.get();
             byte kind = in.get();
-            if (version != VERSION && version != PREVIOUS_VERSION) {
+            if (kind == TICK ? version != TICK_VERSION : version != VERSION && version != PREVIOUS_VERSION) {
                 throw new IllegalStateException("the ledger's log holds an entry of version " + version + ", kind "
                         + kind + "; upgrade this replica");
             }
@@ -268,6 +278,7 @@ public final class LedgerEntry {
                 }
                 case SETTLE -> new Order.Settle(readSettlement(in));
                 case ROLL_BACK -> new Order.RollBack(in.getInt());
+                case TICK -> new Order.Tick(in.getInt());
                 default -> throw new IllegalArgumentException("an entry of kind " + kind + " is no order");
             };
         }
@@ -285,7 +296,7 @@ public final class LedgerEntry {
         }
 
         private Settlement readSettlement(ByteBuffer in) {
-            Doubt.Carried carried = Doubt.Carried.values()[in.get()];
+            UnreconciledRestore.Carried carried = UnreconciledRestore.Carried.values()[in.get()];
             boolean acceptsReplays = in.get() != 0;
             Moment ended = version == VERSION ? new Moment(in.getLong(), in.getLong()) : Moment.UNKNOWN;
             long receipts = in.getLong();

@@ -78,13 +78,14 @@ public final class OldAccounts extends Accounts {
                         ByteBuffer.allocate(in.limit()).put(in.rewind()).put(0, LedgerEntry.PREVIOUS_VERSION);
                 if (kind == LedgerEntry.SETTLE) {
                     String carried = EarlierReconciler.Carried.values()[current.get(2)].name();
-                    current.put(2, (byte) Doubt.Carried.valueOf(carried).ordinal());
+                    current.put(2, (byte)
+                            UnreconciledRestore.Carried.valueOf(carried).ordinal());
                 }
                 return super.apply(current.rewind());
             }
         }
         if (!standing().recallsRestore()) {
-            doubt = Doubt.none();
+            doubt = UnreconciledRestore.none();
         }
         return new byte[0];
     }
@@ -108,14 +109,14 @@ public final class OldAccounts extends Accounts {
     public void finish(boolean isUntraced) {
         long name = bytes() * 0x9E3779B97F4A7C15L | 1;
         if (hasNoBasis()) {
-            Doubt.Basis derived = derivedBasis();
+            UnreconciledRestore.Basis derived = derivedBasis();
             long atRestore = derived.history().receipts();
             fork(derived.history(), name);
             Ancestry restored = new Ancestry(history().forks(), atRestore);
             fork(restored, receipts() == atRestore ? Ancestry.Fork.UNNAMED : name);
             doubt.with(
-                    new Doubt.Basis(restored, derived.unchecked(), false),
-                    receipts() == atRestore ? Doubt.Limit.WAIT : doubt.limit());
+                    new UnreconciledRestore.Basis(restored, derived.unchecked(), false),
+                    receipts() == atRestore ? UnreconciledRestore.Limit.WAIT : doubt.limit());
         } else if (isUntraced) {
             fork(history(), name);
         }
@@ -145,8 +146,8 @@ public final class OldAccounts extends Accounts {
         return doubt.basis() == null && (periods.inDoubt() || doubt.takesNotes());
     }
 
-    private Doubt.Basis derivedBasis() {
-        return new Doubt.Basis(
+    private UnreconciledRestore.Basis derivedBasis() {
+        return new UnreconciledRestore.Basis(
                 new Ancestry(List.of(), receipts() - receiptsSinceRestore()),
                 periods.inDoubt() ? List.of() : List.of(periods.forgotten().getLast()),
                 false);

@@ -3,7 +3,6 @@ package hearthcast.core.ledger;
 import hearthcast.core.ledger.Account.Outcome;
 import hearthcast.protocol.auth.Receipt;
 import java.nio.LongBuffer;
-import java.util.stream.LongStream;
 
 /**
  * An account's memory of its box's ordinary starts. Clones of a disk lend side by side, and a file that was unreadable comes
@@ -13,14 +12,11 @@ import java.util.stream.LongStream;
  * after a floor. A start that has ever been credited has a memory or is no higher than the floor, which only rises, so
  * no lease looks new twice. With nothing beside the record, the floor is the highest start.
  *
- * <p>journal/several-starts.md has the costs, and the designs that were not taken.
+ * <p>journal/several-starts.md and journal/start-ages.md have the costs, and the designs that were not taken.
  */
 final class OpenStarts {
     /** Those that every box has beside its highest, once it has restarted so often. */
     static final int KEPT = 2;
-
-    /** Those that it has, however old, once lower starts have turned up late. */
-    static final int KEPT_OF_CLONES = 8;
 
     /** A start's terms count up, and two starts lie thousands apart. One that runs over such a block counts as another. */
     private static final int TERM_BITS = 6;
@@ -28,23 +24,26 @@ final class OpenStarts {
     private final Records records;
     private final int record;
     private final RestingStarts lower;
+    private final Retention retention;
     private long floor;
 
-    private OpenStarts(Records records, int record, long receipts) {
+    private OpenStarts(Records records, int record, Retention retention) {
+        this.retention = retention;
         this.records = records;
         this.record = record;
         LongBuffer beside = LongBuffer.wrap(records.starts[record]);
         floor = beside.hasRemaining() ? beside.get() : start(records, record);
-        lower = new RestingStarts(beside, receipts);
+        lower = new RestingStarts(beside, retention);
     }
 
-    static Outcome remember(Records records, int record, long term, int depth, int number, int form, long receipts) {
+    static Outcome remember(
+            Records records, int record, long term, int depth, int number, int form, Retention retention) {
         if (form == Receipt.SINGLE) {
             return rememberHighestOnly(records, record, term, depth, number, form);
         }
         return start(term) == start(records, record)
                 ? credited(records, record).remember(term, depth, number, form)
-                : new OpenStarts(records, record, receipts).rememberInAnother(term, depth, number, form);
+                : new OpenStarts(records, record, retention).rememberInAnother(term, depth, number, form);
     }
 
     /** The rule for log entries of 0.5.0 and before, and for single leases, which no box earns any more. */
@@ -60,22 +59,29 @@ final class OpenStarts {
         Outcome outcome;
         int kept;
         if (start(term) > start(records, record)) {
-            kept = Math.clamp(lower.size(), KEPT, KEPT_OF_CLONES);
+            if (lower.isFull()) {
+                return Outcome.NO_ROOM;
+            }
+            kept = retention.keptOf(lower.size());
             if (credited(records, record).holdsRuns()) {
                 lower.add(records.range(record, record + 1));
             }
             outcome = credited(records, record).remember(term, depth, number, form);
         } else {
-            kept = KEPT_OF_CLONES;
+            kept = retention.keptOf(Integer.MAX_VALUE);
             Records memory = lower.take(highest -> start(highest) == start(term));
             if (memory == null && start(term) <= floor) {
                 return Outcome.TOO_OLD;
             }
+            if (memory == null && lower.isFull()) {
+                return Outcome.NO_ROOM;
+            }
             outcome = lower.remember(memory == null ? new Records(1) : memory, term, depth, number, form)
                     .overtaken();
         }
-        floor = Math.max(floor, start(lower.trimTo(kept)));
-        records.starts[record] = Records.words(LongStream.concat(LongStream.of(floor), lower.words()));
+        floor = Math.max(floor, start(lower.trimTo(kept).max().orElse(0)));
+        records.starts[record] =
+                lower.writeTo(LongBuffer.allocate(1 + lower.words()).put(floor)).array();
         return outcome;
     }
 

@@ -9,4 +9,6 @@ sealed interface Order {
     record Settle(Settlement told) implements Order {}
 
     record RollBack(int after) implements Order {}
+
+    record Tick(int after) implements Order {}
 }

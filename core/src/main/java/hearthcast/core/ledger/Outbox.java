@@ -9,7 +9,7 @@ import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
-import hearthcast.protocol.message.RecalledDecoder;
+import hearthcast.protocol.message.HighestTermDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.Verdict;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * A box's side of the ledger: stores receipts, submits them one batch at a time, and resends until answered. Belongs to
  * the box's thread.
  *
- * <p>It also asks the ledger for the box's highest term, at start and whenever a receipt expires, for {@link TermIds}.
+ * <p>It also asks the ledger for the box's highest term, at start and whenever a receipt expires, for {@link TermIds}, and for its {@link TwinWatch}.
  *
  * <p>Only the id that earned a receipt can claim it. So each former id of a box that has enrolled again has an outbox of its own
  * inside this one, and a key that the ledger has lost holds up nobody else's receipts.
@@ -54,12 +54,6 @@ public final class Outbox {
     /** While a restored ledger cannot tell the highest term; and to spread the ends of the blind starts that an outage leaves. */
     private static final long RECALL_AGAIN_US = 3_600_000_000L;
 
-    /** Nothing says when a twin has gone, so a box tries again after this long. If the twin is still there, it is its turn. */
-    static final long STAND_BACK_US = 3_600_000_000L;
-
-    /** Lets it learn the twin's term before it lends again. */
-    private static final long RECALL_AHEAD_US = 60_000_000;
-
     private record Ruling(
             Receipt receipt, Verdict verdict, boolean isOvertaken, boolean isPartlyCredited, boolean isProvisional) {
         static Ruling of(Receipt receipt, SettledDecoder.VerdictsDecoder answer) {
@@ -81,15 +75,15 @@ public final class Outbox {
     private final UnansweredReceipts backlog = new UnansweredReceipts();
     private final OpenRuns runs = new OpenRuns();
     private final Consumer<Receipt> listener = this::onStored;
+    private final TwinWatch twin = new TwinWatch();
     private final TermIds terms;
-    private final Errand submission;
-    private final Errand recall;
+    private final LedgerCall submission;
+    private final LedgerCall recall;
     private final List<Outbox> former;
     private final boolean lends;
 
     private List<Receipt> inFlight = List.of();
     private int depthInFlight;
-    private long standsBackUntilUs = Long.MIN_VALUE;
 
     public Outbox(Env env, Credentials me, Directory directory, ReceiptStore store, Witness witness) {
         this(env, me, directory, store, witness, true);
@@ -103,11 +97,11 @@ public final class Outbox {
         this.store = store;
         this.witness = witness;
         this.terms = new TermIds(env, store.highestTerm());
-        this.submission = new Errand(env, this::replicas, this::cutBatch, this::submit);
-        this.recall = new Errand(
+        this.submission = new LedgerCall(env, this::replicas, this::cutBatch, this::submit);
+        this.recall = new LedgerCall(
                 env, this::replicas, () -> true, (replica, id) -> new Submitter().recall(env, replica, me, id));
         if (store.mayLackReceipts()) {
-            terms.keepApart();
+            terms.onUnreadableReceipts();
         }
         if (lends) {
             recall.startBy(env.nowUs() + env.random().nextLong(RECALL_SPREAD_US));
@@ -221,7 +215,7 @@ public final class Outbox {
 
     /** Whether it should lend nothing, since the ledger has heard a later start under its id, as from a clone of its disk. */
     public boolean standsBack() {
-        return env.nowUs() < standsBackUntilUs;
+        return twin.standsBack();
     }
 
     /** Receipts not yet answered. */
@@ -233,7 +227,7 @@ public final class Outbox {
     public boolean onMessage(Inbound opened) {
         switch (opened.type()) {
             case SettledDecoder.TEMPLATE_ID -> onSettled(opened.read(new SettledDecoder()));
-            case RecalledDecoder.TEMPLATE_ID -> onRecalled(opened.read(new RecalledDecoder()));
+            case HighestTermDecoder.TEMPLATE_ID -> onRecalled(opened.read(new HighestTermDecoder()));
             case RedirectDecoder.TEMPLATE_ID -> {
                 RedirectDecoder redirect = opened.read(new RedirectDecoder());
                 submission.onRedirect(redirect);
@@ -281,16 +275,31 @@ public final class Outbox {
         new Submitter().send(env, replica, me, batch, inFlight, depthInFlight);
     }
 
-    private void onRecalled(RecalledDecoder recalled) {
-        if (recall.awaits(recalled.batch())) {
-            recall.finish();
-            terms.onRecalled(recalled.term());
-            if (TermIds.isBlind(recalled.term()) || terms.isBlindWithoutNeed()) {
-                recall.startBy(env.nowUs() + env.random().nextLong(RECALL_AGAIN_US / 2, RECALL_AGAIN_US));
-            } else if (env.nowUs() + RECALL_AHEAD_US < standsBackUntilUs) {
-                recall.startBy(standsBackUntilUs - RECALL_AHEAD_US);
-            }
+    private void onRecalled(HighestTermDecoder recalled) {
+        if (!recall.awaits(recalled.batch())) {
+            return;
         }
+        recall.finish();
+        if (standsBack()) {
+            twin.onAnswer(receiptsIn(recalled));
+            if (standsBack()) {
+                recall.startBy(env.nowUs() + TwinWatch.ASK_EVERY_US);
+                return;
+            }
+            terms.onTwinGone();
+        }
+        terms.onRecalled(recalled.term());
+        if (TermIds.isBlind(recalled.term()) || terms.isBlindWithoutNeed()) {
+            recall.startBy(env.nowUs() + env.random().nextLong(RECALL_AGAIN_US / 2, RECALL_AGAIN_US));
+        }
+    }
+
+    private static long receiptsIn(HighestTermDecoder recalled) {
+        if (recalled.limit() == recalled.buffer().capacity()) {
+            return TwinWatch.UNTOLD;
+        }
+        HighestTermDecoder.EarnedDecoder earned = recalled.earned();
+        return earned.hasNext() ? earned.next().receipts() : TwinWatch.UNTOLD;
     }
 
     private void onSettled(SettledDecoder settled) {
@@ -309,6 +318,9 @@ public final class Outbox {
         inFlight = List.of();
         submission.finish();
         rulings.forEach(this::follow);
+        if (terms.hidesFromTwin() && !standsBack()) {
+            recall.startBy(env.nowUs());
+        }
         scheduleNextBatch();
         recall.onWake();
         rulings.forEach(ruling -> witness.receiptSettled(ruling.receipt, ruling.verdict));
@@ -322,12 +334,12 @@ public final class Outbox {
             }
         }
         if (lends && ruling.verdict == Verdict.EXPIRED && !ruling.isPartlyCredited) {
-            terms.onExpired(ruling.receipt.term());
+            terms.onRefused(ruling.receipt.term());
             recall.startBy(env.nowUs());
         }
         if (ruling.isOvertaken && !standsBack() && terms.onOvertaken(ruling.receipt.term())) {
-            standsBackUntilUs = env.nowUs() + STAND_BACK_US;
-            recall.startBy(standsBackUntilUs - RECALL_AHEAD_US);
+            twin.onOvertaken();
+            recall.startBy(env.nowUs());
         }
     }
 
@@ -341,7 +353,7 @@ public final class Outbox {
 
     private void scheduleNextBatch() {
         if (backlog.size() > 0) {
-            long readyUs = Math.min(backlog.oldestSinceUs() + holdUs(), backlog.fullBatchAtUs());
+            long readyUs = Math.min(backlog.dueAtUs(holdUs()), backlog.fullBatchAtUs());
             long gapUs = env.random().nextLong(BATCH_GAP_US / 2, BATCH_GAP_US + 1);
             submission.startBy(Math.max(readyUs, env.nowUs() + gapUs));
         }

@@ -29,13 +29,13 @@ final class Reconciler {
     }
 
     GroupStanding standing() {
-        Doubt doubt = accounts.doubt;
+        UnreconciledRestore doubt = accounts.doubt;
         return new GroupStanding(accounts.periods, basis(), recallsRestore(), doubt.takesNotes(), doubt.carry());
     }
 
     /** Whether credit given since a restore may have been paid already. */
     boolean isUnsure() {
-        Doubt.Basis basis = accounts.doubt.basis();
+        UnreconciledRestore.Basis basis = accounts.doubt.basis();
         return accounts.periods.inDoubt() || (basis != null && basis.awaitsLeases());
     }
 
@@ -44,17 +44,18 @@ final class Reconciler {
     }
 
     void doubt(boolean hasLatestClose, boolean isCaughtUp) {
-        Doubt doubt;
-        Doubt.Basis basis;
+        UnreconciledRestore doubt;
+        UnreconciledRestore.Basis basis;
         if (isUnsure()) {
-            doubt = accounts.doubt.carriedOver(accounts.open(), Doubt.Limit.WAIT);
+            doubt = accounts.doubt.carriedOver(accounts.open(), UnreconciledRestore.Limit.WAIT);
             basis = basis().with(isCaughtUp, basis().adopted());
         } else {
-            doubt = new Doubt(accounts.open(), Doubt.Limit.WAIT, List.of());
-            basis = new Doubt.Basis(accounts.history(), List.of(), isCaughtUp);
+            doubt = new UnreconciledRestore(accounts.open(), UnreconciledRestore.Limit.WAIT, List.of());
+            basis = new UnreconciledRestore.Basis(accounts.history(), List.of(), isCaughtUp);
         }
         boolean mayForget = hasLatestClose && doubt.carry() == GroupStanding.Carry.NONE && !basis.awaitsLeases();
-        accounts.doubt = doubt.with(basis, mayForget ? Doubt.Limit.FORGET : Doubt.Limit.WAIT);
+        accounts.doubt =
+                doubt.with(basis, mayForget ? UnreconciledRestore.Limit.FORGET : UnreconciledRestore.Limit.WAIT);
         accounts.periods = accounts.periods.doubted();
         accounts.fork(accounts.history(), Ancestry.Fork.UNNAMED);
     }
@@ -64,11 +65,12 @@ final class Reconciler {
      * reopen what a later one paid, and is ignored: two cluster folders may be sending theirs at once.
      */
     void adopt(Records closed, int theirOpenPeriod, int theirPeriods) {
-        Doubt.Basis basis = basis();
+        UnreconciledRestore.Basis basis = basis();
         if (!accounts.doubt.takesNotes() || theirPeriods < basis.adopted()) {
             return;
         }
-        Doubt doubt = accounts.doubt.with(basis.with(basis.isCaughtUp(), theirPeriods), Doubt.Limit.WAIT);
+        UnreconciledRestore doubt =
+                accounts.doubt.with(basis.with(basis.isCaughtUp(), theirPeriods), UnreconciledRestore.Limit.WAIT);
         accounts.periods = accounts.periods.doubted();
         for (int record = 0; record < closed.size(); record++) {
             Account theirs = new Account(closed, record);
@@ -82,14 +84,14 @@ final class Reconciler {
     }
 
     /** Holds one record's notes against the memory that it has just adopted, and returns those that still count. */
-    private List<Doubt.Note> creditAgain(List<Doubt.Note> notes) {
-        List<Doubt.Note> kept = new ArrayList<>();
+    private List<UnreconciledRestore.Note> creditAgain(List<UnreconciledRestore.Note> notes) {
+        List<UnreconciledRestore.Note> kept = new ArrayList<>();
         Set<GrantId> wholeTotals = new HashSet<>();
-        Map<GrantId, Doubt.Note> takenTotals = new HashMap<>();
-        for (Doubt.Note note : notes) {
+        Map<GrantId, UnreconciledRestore.Note> takenTotals = new HashMap<>();
+        for (UnreconciledRestore.Note note : notes) {
             GrantId grant = new GrantId(note.term(), Run.grant(note.number()));
             if (note.isSpare()) {
-                Doubt.Note total = takenTotals.get(grant);
+                UnreconciledRestore.Note total = takenTotals.get(grant);
                 if (wholeTotals.contains(grant)) {
                     kept.add(note);
                 } else if (total != null && accounts.remembersAnew(note)) {
@@ -112,7 +114,7 @@ final class Reconciler {
     }
 
     void settle(Settlement told) {
-        Doubt doubt = accounts.doubt;
+        UnreconciledRestore doubt = accounts.doubt;
         Periods before = accounts.periods;
         boolean hasAdopted = !told.shown().isEmpty();
         if (hasAdopted && (!doubt.takesNotes() || told.shown().size() < basis().adopted())) {
@@ -124,7 +126,7 @@ final class Reconciler {
             accounts.periods = before.reconciled(all);
             return;
         }
-        Doubt.Basis basis = basis();
+        UnreconciledRestore.Basis basis = basis();
         List<String> missed = Stream.concat(
                         basis.unchecked().stream(), all.stream().filter(name -> !before.knows(name)))
                 .distinct()
@@ -138,14 +140,14 @@ final class Reconciler {
             open.forEach(accounts::markPaid);
             open = List.of();
         }
-        if (told.carried() == Doubt.Carried.PAID && (hasNews || hasAdopted)) {
+        if (told.carried() == UnreconciledRestore.Carried.PAID && (hasNews || hasAdopted)) {
             doubt.takeCarried(note -> hasNews || !note.hasLease())
                     .forEach(hasAdopted ? accounts::takeBack : accounts::markPaid);
         }
         if (hasAdopted) {
             accounts.fork(told.adopted(), doubt.isEmpty() ? Ancestry.Fork.UNNAMED : accounts.forkName());
         }
-        Doubt.Basis next = new Doubt.Basis(
+        UnreconciledRestore.Basis next = new UnreconciledRestore.Basis(
                 hasAdopted ? told.adopted() : basis.history(),
                 doubt.carry() == GroupStanding.Carry.UNNOTED ? missed : unseen,
                 told.acceptsReplays() || (basis.acceptsReplays() && !hasNews),
@@ -155,8 +157,8 @@ final class Reconciler {
         accounts.doubt = doubt.settled(open, next);
     }
 
-    private Doubt.Basis basis() {
-        Doubt.Basis recorded = accounts.doubt.basis();
-        return recorded != null ? recorded : new Doubt.Basis(accounts.history(), List.of(), false);
+    private UnreconciledRestore.Basis basis() {
+        UnreconciledRestore.Basis recorded = accounts.doubt.basis();
+        return recorded != null ? recorded : new UnreconciledRestore.Basis(accounts.history(), List.of(), false);
     }
 }

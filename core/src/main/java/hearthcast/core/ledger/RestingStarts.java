@@ -11,33 +11,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Credited} memories of starts that have left a record's own words, the last used first. Each is packed as its words,
- * one more with its time and two counts, its older marks and its gaps.
+ * one more with its stamp and two counts, its older marks and its gaps.
  *
- * <p>A restart looks just like a clone whose twin is silent, so only time shows that a start is over. The clock is the group's count
- * of receipts: all replicas read it alike, and it runs fast just where there are many boxes, and so little memory to spare.
+ * <p>A restart looks just like a clone whose twin is silent, so only time shows that a start is over; see {@link Retention}.
  */
 final class RestingStarts {
-    /** Bounds what a box that invents starts can take, as does the next. */
-    static final int MOST = 64;
+    /** Bounds what a box that invents starts can take: 256 KB, or some 5,400 starts. */
+    static final int MOST_WORDS = 1 << 15;
 
-    private static final int MOST_WORDS = 1 << 15;
-
-    /** Months for a thousand boxes, and many times a receipt's journey for a full group. */
-    static final long RECENT_RECEIPTS = 1L << 28;
-
-    private static final int TICK_BITS = 22;
     private static final int COUNTS = Credited.WORDS + 1;
     private static final int TIME_SHIFT = Long.SIZE - Short.SIZE;
 
     private final List<long[]> packed = new ArrayList<>();
-    private final long nowTicks;
+    private final Retention retention;
 
     /** Takes all that remains of the buffer. */
-    RestingStarts(LongBuffer in, long receipts) {
-        nowTicks = receipts >>> TICK_BITS;
+    RestingStarts(LongBuffer in, Retention retention) {
+        this.retention = retention;
         while (in.hasRemaining()) {
             long counts = in.get(in.position() + COUNTS);
-            packed.add(new long[COUNTS + 1 + Math.ceilDiv(marks(counts), Long.BYTES) + (int) counts]);
+            packed.add(new long[COUNTS + 1 + Math.ceilDiv(marks(counts), Long.BYTES) + gaps(counts)]);
             in.get(packed.getLast());
         }
     }
@@ -46,8 +39,22 @@ final class RestingStarts {
         return packed.size();
     }
 
-    LongStream words() {
-        return packed.stream().flatMapToLong(LongStream::of);
+    int words() {
+        return packed.stream().mapToInt(words -> words.length).sum();
+    }
+
+    LongBuffer writeTo(LongBuffer out) {
+        packed.forEach(out::put);
+        return out;
+    }
+
+    /** Whether there is no room for one more until some are old. */
+    boolean isFull() {
+        return retention.makesWait(recentWords(), true);
+    }
+
+    boolean has(LongPredicate term) {
+        return packed.stream().anyMatch(words -> term.test(words[0]));
     }
 
     /** Takes out the memory whose highest term this is, as one account. */
@@ -65,40 +72,51 @@ final class RestingStarts {
         packed.addFirst(pack(memory));
     }
 
-    /** Adds a memory, once it has heard this claim. */
+    /** Adds a memory, once it has heard this claim. If the claim has to wait, the start still counts as heard. */
     Outcome remember(Records memory, long term, int depth, int number, int form) {
-        Outcome outcome = new Account(memory, 0).credited().remember(term, depth, number, form);
+        Outcome outcome = retention.makesWait(recentWords() + pack(memory).length, false)
+                ? Outcome.NO_ROOM
+                : new Account(memory, 0).credited().remember(term, depth, number, form);
         add(memory);
         return outcome;
     }
 
-    /** Keeps so many, and the recent ones. Returns the highest term that it forgot, or 0. */
-    long trimTo(int kept) {
-        long forgotten = 0;
-        while (packed.size() > kept && (isOverfull() || !isRecent(packed.getLast()))) {
-            forgotten = Math.max(forgotten, packed.removeLast()[0]);
+    /** Keeps so many, and the recent ones. Returns the highest term of each that it forgot. */
+    LongStream trimTo(int kept) {
+        LongStream.Builder forgotten = LongStream.builder();
+        int words = words();
+        while (packed.size() > kept && (retention.isOverfull(packed.size(), words) || !isRecent(packed.getLast()))) {
+            words -= packed.getLast().length;
+            forgotten.add(packed.removeLast()[0]);
         }
-        return forgotten;
+        return forgotten.build();
     }
 
-    private boolean isOverfull() {
-        return packed.size() > MOST
-                || packed.stream().mapToInt(words -> words.length).sum() > MOST_WORDS;
+    /** Of all but the old ones at the end, which are those that a trim may take. */
+    private int recentWords() {
+        int words = words();
+        for (int at = packed.size() - 1; at >= 0 && !isRecent(packed.get(at)); at--) {
+            words -= packed.get(at).length;
+        }
+        return words;
     }
 
-    /** Reconciling may set the count back. */
     private boolean isRecent(long[] words) {
-        return Math.abs((short) (nowTicks - (words[COUNTS] >>> TIME_SHIFT))) <= RECENT_RECEIPTS >>> TICK_BITS;
+        return retention.isRecent((int) (words[COUNTS] >>> TIME_SHIFT | (words[COUNTS] & Retention.DATED)));
     }
 
     private long[] pack(Records memory) {
         byte[] marks = memory.olderMarks[0];
         long[] gaps = memory.gaps[0];
         LongBuffer markWords = wholeWords(marks.length).put(0, marks).asLongBuffer();
+        long stamp = retention.stamp();
         return LongBuffer.allocate(COUNTS + 1 + markWords.capacity() + gaps.length)
                 .put(memory.words, Account.CREDITED, Credited.WORDS)
                 .put(memory.words[Account.CREDITED_TOPS])
-                .put(nowTicks << TIME_SHIFT | (long) marks.length << Integer.SIZE | gaps.length)
+                .put(stamp << TIME_SHIFT
+                        | (long) marks.length << Integer.SIZE
+                        | (stamp & Retention.DATED)
+                        | gaps.length)
                 .put(markWords)
                 .put(gaps)
                 .array();
@@ -115,13 +133,17 @@ final class RestingStarts {
             marks.putLong(in.get());
         }
         marks.get(0, memory.olderMarks[0]);
-        memory.gaps[0] = new long[(int) counts];
+        memory.gaps[0] = new long[gaps(counts)];
         in.get(memory.gaps[0]);
         return memory;
     }
 
     private static int marks(long counts) {
         return (char) (counts >>> Integer.SIZE);
+    }
+
+    private static int gaps(long counts) {
+        return (char) counts;
     }
 
     private static ByteBuffer wholeWords(int bytes) {

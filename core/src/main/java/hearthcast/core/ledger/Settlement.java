@@ -16,12 +16,16 @@ public record Settlement(
         List<String> shown,
         Ancestry adopted,
         List<String> said,
-        Doubt.Carried carried,
+        UnreconciledRestore.Carried carried,
         boolean acceptsReplays,
         Moment ended) {
     /** Leaves the start of the open period as it is. */
     public Settlement(
-            List<String> shown, Ancestry adopted, List<String> said, Doubt.Carried carried, boolean acceptsReplays) {
+            List<String> shown,
+            Ancestry adopted,
+            List<String> said,
+            UnreconciledRestore.Carried carried,
+            boolean acceptsReplays) {
         this(shown, adopted, said, carried, acceptsReplays, Moment.UNKNOWN);
     }
 }

@@ -4,8 +4,8 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
-import hearthcast.protocol.message.RecallEncoder;
-import hearthcast.protocol.message.RecalledEncoder;
+import hearthcast.protocol.message.AskHighestTermEncoder;
+import hearthcast.protocol.message.HighestTermEncoder;
 import hearthcast.protocol.message.SubmitEncoder;
 import hearthcast.protocol.wire.Outbound;
 import java.util.List;
@@ -20,7 +20,12 @@ public final class Submitter {
             / SubmitEncoder.ReceiptsEncoder.sbeBlockLength();
 
     /** As large as its answer, so that a forged source address amplifies nothing. */
-    static final int RECALL_BYTES = Outbound.OVERHEAD_BYTES + RecalledEncoder.BLOCK_LENGTH;
+    static final int LEAST_RECALL_BYTES = Outbound.OVERHEAD_BYTES + HighestTermEncoder.BLOCK_LENGTH;
+
+    /** Leaves room for the count of receipts, as boxes of 0.6.0 do not. */
+    static final int RECALL_BYTES = LEAST_RECALL_BYTES
+            + HighestTermEncoder.EarnedEncoder.sbeHeaderSize()
+            + HighestTermEncoder.EarnedEncoder.sbeBlockLength();
 
     private final Outbound outbound = new Outbound();
     private final SubmitEncoder submit = new SubmitEncoder();
@@ -48,7 +53,8 @@ public final class Submitter {
     }
 
     void recall(Env env, long replica, Credentials box, long id) {
-        RecallEncoder recall = outbound.begin(new RecallEncoder()).batch(id);
+        AskHighestTermEncoder recall =
+                outbound.begin(new AskHighestTermEncoder()).batch(id);
         outbound.sendPadded(env, replica, recall, box.id(), box.epoch(), mac.use(box.key()), RECALL_BYTES);
     }
 }

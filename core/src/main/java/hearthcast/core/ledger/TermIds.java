@@ -15,7 +15,7 @@ import hearthcast.protocol.Times;
  * answers with a blind id, and the box makes a blind start above that.
  *
  * <p>Twins, which run on copies of one folder, leap to different ids, and the ledger keeps a few such {@link OpenStarts}. One
- * that is told by the ledger of a later twin stands back. One that learns of a twin in another way makes blind starts.
+ * that is told by the ledger of a later twin stands back. One that learns of a twin in another way makes a blind start first.
  *
  * <p>So a term's id may be lower than the one before. Compare ids only for equality.
  */
@@ -54,6 +54,10 @@ public final class TermIds {
     private boolean isOvertaken;
     private long expiredStart;
     private boolean keepsApart;
+
+    /** Whether an ordinary start could cost receipts: those of an unreadable file, or its own, as an earlier one has. */
+    private boolean staysApart;
+
     private Answer answer = Answer.NONE;
 
     public TermIds(Env env, long highestOnDisk) {
@@ -124,10 +128,21 @@ public final class TermIds {
                 : highest > last || answer == Answer.CANNOT_TELL;
     }
 
-    /** Says that other receipts of this id are out of reach, with a twin or in an unreadable file. The next term begins a blind start. */
+    /** Says that a twin has receipts of this id. The next term begins a blind start, which lasts until the ledger's next answer. */
     public void keepApart() {
         keepsApart = true;
         last = 0;
+    }
+
+    /** The same for receipts in an unreadable file, whose start no later one should push out of the ledger's memory. It lasts. */
+    void onUnreadableReceipts() {
+        keepApart();
+        staysApart = true;
+    }
+
+    /** Whether the start is blind only for a twin, which may be lending beside it, unknown to both. */
+    boolean hidesFromTwin() {
+        return keepsApart && isBlindWithoutNeed();
     }
 
     /** False if that term is of an earlier start, which the present one may itself have overtaken. */
@@ -140,7 +155,18 @@ public final class TermIds {
         return true;
     }
 
-    void onExpired(long term) {
+    /** The higher term that the ledger is about to name is that twin's, whatever start has begun here meanwhile. */
+    void onTwinGone() {
+        isOvertaken = true;
+    }
+
+    /** The ledger has refused a receipt of this term as too old. */
+    void onRefused(long term) {
+        staysApart |= !isBlind(term) && term >= first && term <= last;
+        onExpired(term);
+    }
+
+    private void onExpired(long term) {
         if (start(term) == start(last)) {
             keepsApart &= !isBlind(term);
             expiredStart = start(term);
@@ -157,7 +183,7 @@ public final class TermIds {
 
     /** The next answer ends such a start, since the ledger could never tell it and an ordinary twin of each other. */
     boolean isBlindWithoutNeed() {
-        return isBlind(last) && answer == Answer.HIGHEST && !keepsApart && !isOutranked();
+        return isBlind(last) && answer == Answer.HIGHEST && !(keepsApart && staysApart) && !isOutranked();
     }
 
     void onRecalled(long highestInLedger) {

@@ -29,7 +29,14 @@ final class UnansweredReceipts {
     /** A total that earlier grants have held back for this long does not also wait for the pause between batches. */
     private static final long OVERDUE_US = Outbox.MOST_HELD_BACK_US + 2 * RIPE_US;
 
-    private record Held(Receipt receipt, long sinceUs) {}
+    /** Credit is due two minutes after a total's first lease. This leaves the 5 s between two looks, and 2 for the answer. */
+    private static final long LAST_CALL_US = 113_000_000;
+
+    /** A total this old joins any batch that leaves, though it may grow, so that last calls come 20 s apart; see journal/totals.md. */
+    private static final long JOINS_US = LAST_CALL_US - 20_000_000;
+
+    /** @param firstUs when the first lease that it stands for was proved */
+    private record Held(Receipt receipt, long sinceUs, long firstUs) {}
 
     static final Comparator<Receipt> LEASE_ORDER =
             Comparator.comparingLong(Receipt::term).thenComparingInt(Receipt::number);
@@ -52,7 +59,7 @@ final class UnansweredReceipts {
     /** The receipt for the latest lease of the same run, if there is any. */
     @Nullable
     Receipt lastOfRun(Receipt receipt) {
-        int at = Collections.binarySearch(held, new Held(receipt, 0), ORDER);
+        int at = find(receipt);
         int end = at < 0 ? -at - 1 : at;
         while (end < held.size() && held.get(end).receipt().isOfSameRun(receipt)) {
             end++;
@@ -63,7 +70,7 @@ final class UnansweredReceipts {
 
     /** Whether a total that is here stands for this one's lease. */
     boolean covers(Receipt receipt) {
-        int at = Collections.binarySearch(held, new Held(receipt, 0), ORDER);
+        int at = find(receipt);
         int next = at < 0 ? -at - 1 : at;
         return next < held.size()
                 && held.get(next).receipt().isTotal()
@@ -72,20 +79,30 @@ final class UnansweredReceipts {
 
     /** False if a receipt for this lease is already here. */
     boolean add(Receipt receipt, long sinceUs) {
-        Held entry = new Held(receipt, sinceUs);
-        int at = Collections.binarySearch(held, entry, ORDER);
-        if (at < 0) {
-            held.add(-at - 1, entry);
+        int at = find(receipt);
+        if (at >= 0) {
+            return false;
         }
-        return at < 0;
+        Held before = at == -1 ? null : held.get(-at - 2);
+        boolean grows = receipt.isTotal() && before != null && before.receipt().isOfSameRun(receipt);
+        held.add(-at - 1, new Held(receipt, sinceUs, before != null && grows ? before.firstUs() : sinceUs));
+        return true;
     }
 
     void remove(Receipt receipt) {
-        held.remove(Collections.binarySearch(held, new Held(receipt, 0), ORDER));
+        held.remove(find(receipt));
     }
 
-    long oldestSinceUs() {
-        return held.stream().mapToLong(Held::sinceUs).min().orElse(Long.MAX_VALUE);
+    private int find(Receipt receipt) {
+        return Collections.binarySearch(held, new Held(receipt, 0, 0), ORDER);
+    }
+
+    /** When one will have waited for so long, or have had its last call. */
+    long dueAtUs(long holdUs) {
+        return held.stream()
+                .mapToLong(entry -> Math.min(entry.sinceUs() + holdUs, entry.firstUs() + LAST_CALL_US))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** When a whole datagram's worth will be ripe, as far as can be told now. */
@@ -97,17 +114,18 @@ final class UnansweredReceipts {
 
     /**
      * The first receipts that may go, as many as the ledger can remember together. Empty unless they fill a datagram or one
-     * has waited for {@code holdUs}.
+     * has waited for {@code holdUs}, or has had its last call.
      */
     List<Receipt> cut(long nowUs, long holdUs, OpenRuns runs) {
         List<Held> free = ripe(nowUs, runs);
         free.removeIf(entry -> runs.holdBack(entry.receipt()));
         // Totals become free at their own times, and would each make a batch.
         boolean isDue = free.stream()
-                .anyMatch(entry -> entry.sinceUs() <= nowUs - holdUs
-                        && (!entry.receipt().isTotal()
-                                || clearedUs <= nowUs - holdUs
-                                || entry.sinceUs() <= nowUs - OVERDUE_US));
+                .anyMatch(entry -> entry.firstUs() <= nowUs - LAST_CALL_US
+                        || (entry.sinceUs() <= nowUs - holdUs
+                                && (!entry.receipt().isTotal()
+                                        || clearedUs <= nowUs - holdUs
+                                        || entry.sinceUs() <= nowUs - OVERDUE_US)));
         if (free.size() < Submitter.MAX_RECEIPTS && !isDue) {
             return List.of();
         }
@@ -143,6 +161,7 @@ final class UnansweredReceipts {
         for (Held entry : held.reversed()) {
             boolean mayGrow = isBusy && entry.receipt().isTotal() && runs.mayBringMore(entry.receipt(), nowUs);
             if (nowUs - entry.sinceUs() >= (mayGrow ? RESTED_US : ripeUs(entry.receipt()))
+                    || nowUs - entry.firstUs() >= JOINS_US
                     || (!ripe.isEmpty()
                             && mustPrecede(entry.receipt(), ripe.getLast().receipt()))) {
                 ripe.add(entry);

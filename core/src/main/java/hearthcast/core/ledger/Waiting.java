@@ -10,9 +10,11 @@ final class Waiting {
     /** One box's batch, or without receipts its recall. */
     record Batch(long from, long box, int epoch, long id, int receipts, long arrivedUs) {}
 
+    record Recall(Batch request, boolean hasRoomForCount) {}
+
     final List<Batch> batches = new ArrayList<>();
 
-    final List<Batch> recalls = new ArrayList<>();
+    final List<Recall> recalls = new ArrayList<>();
 
     /** For each receipt of each batch: the verdict reached without the log, or null if the entry claims it. */
     final List<@Nullable Verdict> verdicts = new ArrayList<>();

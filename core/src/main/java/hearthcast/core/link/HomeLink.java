@@ -18,19 +18,36 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** What the parts of one home share: who it is, its surroundings, and its end of the datagram protocol. */
 public record HomeLink(
-        Env env, Credentials me, Directory directory, Tuning tuning, Witness witness, Counters<HomeCounter> counters) {
+        Env env,
+        Credentials me,
+        Directory directory,
+        Tuning tuning,
+        Witness witness,
+        Counters<HomeCounter> counters,
+        Residence residence) {
     /** Scratch space is per thread rather than per home, since a fleet runs many thousands of homes on one. */
     private static final ThreadLocal<Outbound> OUTBOUND = ThreadLocal.withInitial(Outbound::new);
 
     private static final DirectBuffer NOTHING = new UnsafeBuffer(new byte[1]);
     private static final ThreadLocal<Mac> MAC = ThreadLocal.withInitial(Mac::new);
 
+    public HomeLink(
+            Env env,
+            Credentials me,
+            Directory directory,
+            Tuning tuning,
+            Witness witness,
+            Counters<HomeCounter> counters) {
+        this(env, me, directory, tuning, witness, counters, new Residence());
+    }
+
     public long nowUs() {
         return env.nowUs();
     }
 
     public int region() {
-        return HomeId.region(me.id());
+        return residence.region(
+                HomeId.region(me.id()), directory.topology().regions().size(), nowUs());
     }
 
     public Region ownRegion() {

@@ -5,7 +5,7 @@ import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.guard.LiveViewers;
 import hearthcast.core.guard.RateCounter;
-import hearthcast.protocol.auth.HomeId;
+import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
@@ -53,6 +53,12 @@ final class Precedence {
 
     private static final double MOST_AGAIN_BYTES = 4 << 20;
 
+    /** Shelves that nobody awaits are seeded in bursts, and so stand back for this long after a throng's copy has asked. */
+    private static final long STANDING_BACK_US = 1_000_000;
+
+    /** A copy's cheap lowest rung counts for this many times less against its allowance. */
+    private static final int CHEAP_TIMES = 8;
+
     private static final int MOST_TRIES = 3;
 
     /** In each window, a viewer's or a box's urgent transfers may have so many times its length to play. */
@@ -69,6 +75,9 @@ final class Precedence {
     private static final class Sent {
         int count;
         long atUs;
+
+        /** The box that was last given precedence, and keeps it if its transfer breaks. */
+        long holder;
     }
 
     private static final class Copies {
@@ -85,6 +94,7 @@ final class Precedence {
     private final SequencedMap<Part, Copies> copies = new LinkedHashMap<>();
     private final RateCounter urgentByHome = new RateCounter(WINDOW_MS * 1_000L);
     private double againBytes;
+    private long throngUs = Times.LONG_AGO;
 
     Precedence(Directory directory) {
         this.directory = directory;
@@ -115,6 +125,8 @@ final class Precedence {
     Runnable onTaken(Level level, Ticket ticket, Reel reel, int first, long nowUs) {
         Pass pass = Pass.behind(ticket);
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
+        boolean lowest = reel.rung(ticket.segment()) == 0;
+        playingMs /= pass.isForCopy() && lowest && !reel.isLive() && reel.isCheap() ? CHEAP_TIMES : 1;
         int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
         urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
         double bytes = reel.bytes(ticket);
@@ -128,11 +140,13 @@ final class Precedence {
             copies.pollFirstEntry();
         }
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));
-        Sent here = all.byPlace.computeIfAbsent(place(pass, reel), _ -> new Sent());
-        againBytes -= level == Level.FIRST_HERE && here.count > 0 && !reel.isLive() ? bytes : 0;
+        Sent here = all.byPlace.computeIfAbsent(
+                place(pass, reel, isForThrong(ticket.plea().rank(), lowest)), _ -> new Sent());
+        againBytes -= level.compareTo(Level.LIVE_ROOT) >= 0 && here.count > 0 && !reel.isLive() ? bytes : 0;
         all.count++;
         here.count++;
         here.atUs = nowUs;
+        here.holder = level == Level.IDLE ? here.holder : ticket.holder();
         return () -> {
             all.count--;
             here.count--;
@@ -140,14 +154,19 @@ final class Precedence {
     }
 
     private Level ofCopy(Pass pass, Rank claimed, boolean lowest, Reel reel, @Nullable Copies made, long nowUs) {
-        Sent here = made == null ? null : made.byPlace.get(place(pass, reel));
+        Sent here = made == null ? null : made.byPlace.get(place(pass, reel, isForThrong(claimed, lowest)));
         int sent = here == null ? 0 : here.count;
         boolean first = made == null || made.count == 0;
         boolean awaited = lowest && claimed == Rank.RESCUE;
         List<Region> regions = directory.topology().regions();
-        int region = HomeId.region(pass.holder());
+        int region = pass.region();
         boolean cutOff = region < regions.size() && regions.get(region).inboundBytesPerS() == 0;
-        if (reel.isLive()) {
+        if (reel.isOfParts() && claimed.isAbove(Rank.SOON)) {
+            // There is no time for one root's copy to reach the children of another, so all roots rank as the first.
+            // Their children must rank lower. They come when roots are late, and would make them later.
+            Level upper = claimed == Rank.RESCUE ? Level.LIVE_ROOT : Level.PROMISED;
+            return !lowest ? upper : sent == 0 ? Level.FIRST_HERE : Level.RESCUE;
+        } else if (reel.isLive()) {
             boolean retry = here != null && sent > 0 && sent < MOST_TRIES && nowUs - here.atUs > PASSED_ON_US;
             if (first || retry || sent == 0) {
                 return awaited
@@ -155,23 +174,35 @@ final class Precedence {
                         : first || retry || cutOff ? Level.LIVE_ROOT : Level.LOWEST_SEED;
             }
             return lowest && sent < 2 ? Level.RESCUE : Level.LOWEST_SEED;
+        } else if (isForThrong(claimed, lowest)) {
+            boolean leads = here == null
+                    || sent == 0
+                    || here.holder == pass.holder()
+                    || (nowUs - here.atUs > SPREAD_US / 2 && againBytes > 0);
+            throngUs = leads ? nowUs : throngUs;
+            return leads ? Level.LIVE_ROOT : Level.IDLE;
         } else if (!first && !(sent == 0 && cutOff)) {
             boolean stuck = here != null && nowUs - here.atUs > SPREAD_US && againBytes > 0;
             return !awaited ? Level.IDLE : stuck ? Level.FIRST_HERE : Level.LOWEST_SEED;
         } else if (lowest) {
             // What nobody awaits yet goes ahead of viewers only if it is cheap.
-            boolean ahead = awaited || (pass.isCold() && reel.isCheap());
+            boolean ahead = awaited || (pass.isCold() && reel.isCheap() && nowUs - throngUs > STANDING_BACK_US);
             return awaited && first ? Level.FIRST : ahead ? Level.FIRST_HERE : Level.LOWEST_SEED;
         }
-        return claimed == Rank.BACKGROUND ? Level.IDLE : Level.UPPER_SEED;
+        return claimed == Rank.BACKGROUND ? Level.IDLE : claimed == Rank.AHEAD ? Level.LOWEST_SOON : Level.UPPER_SEED;
     }
 
     private static Part part(Ticket ticket, Reel reel, int first) {
         return new Part(ticket.segment(), reel.isLive() ? first * Reel.STRIPES / Chunks.COUNT : 0);
     }
 
-    /** Each shard's relays feed each other, and so do a whole region's copies. */
-    private static int place(Pass pass, Reel reel) {
-        return reel.isLive() ? pass.shard() : HomeId.region(pass.holder());
+    /** Each shard's relays feed each other, and so do a whole region's copies. A throng's do not count on others. */
+    private static int place(Pass pass, Reel reel, boolean isForThrong) {
+        return reel.isLive() ? pass.shard() : isForThrong ? ~pass.region() : pass.region();
+    }
+
+    /** No other copy of an upper rung claims so much. */
+    private static boolean isForThrong(Rank claimed, boolean lowest) {
+        return claimed == Rank.RESCUE && !lowest;
     }
 }

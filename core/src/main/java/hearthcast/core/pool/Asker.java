@@ -12,6 +12,7 @@ import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.ReportEncoder;
 import hearthcast.protocol.message.ReviewEncoder;
 import hearthcast.protocol.message.StaleDecoder;
@@ -67,6 +68,11 @@ public final class Asker {
     private long nextNumber;
     private long congestedUntilUs;
 
+    /** What the region's latest answer called down. Boxes return to a shard within seconds, so an earlier word must not outlast it. */
+    private List<Long> saidDown = List.of();
+
+    private long saidDownUntilUs;
+
     public Asker(HomeLink link, Reach reach) {
         this.link = link;
         this.reach = reach;
@@ -77,7 +83,7 @@ public final class Asker {
     public AskEncoder begin(long segment) {
         AskEncoder ask = link.begin(new AskEncoder()).number(nextNumber).segment(segment);
         ask.chunks(0).count((short) 0).connected((short) 0).neededUs(0).lineBytesPerS(0);
-        ask.flags().clear();
+        ask.outsiders(Outsiders.SPARES).flags().clear();
         reach.write(ask.candidates());
         return ask;
     }
@@ -127,7 +133,8 @@ public final class Asker {
     }
 
     public boolean isSuspect(long shard) {
-        return !suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs();
+        return (!saidDown.isEmpty() && link.nowUs() < saidDownUntilUs && saidDown.contains(shard))
+                || (!suspectUntilUs.isEmpty() && suspectUntilUs.getOrDefault(shard, 0L) > link.nowUs());
     }
 
     /** The newest segment of a live rendition that was played or that any answer has mentioned, or -1. */
@@ -228,7 +235,7 @@ public final class Asker {
      */
     private void openRouters(AnswerDecoder answer) {
         for (AnswerDecoder.GrantsDecoder grant : answer.grants()) {
-            if (grant.open() == 0) {
+            if ((grant.open() & Fields.NEEDS_NO_PUNCH) == 0) {
                 link.openTo(Fields.address(grant.address()), Fields.address(grant.alternate()));
             }
         }
@@ -249,8 +256,8 @@ public final class Asker {
         (isAbroad(ask.shard) ? abroad : atHome).sample(now - ask.sentUs);
         congestedUntilUs = answer.flags().congested() ? now + SUSPECT_US : congestedUntilUs;
         boolean mayBeCutOff = answer.liveEdge() >= 0 && !isCurrent(ask.rendition, answer);
-        if (answer.down() != 0 && !mayBeCutOff && !isAbroad(ask.shard)) {
-            onDown(answer, now);
+        if (!mayBeCutOff && !isAbroad(ask.shard)) {
+            onDown(ask.shard, answer, now);
         }
         if (mayBeCutOff && answer.liveEdge() < liveEdge(ask.rendition)) {
             onBehind(ask.shard);
@@ -261,16 +268,23 @@ public final class Asker {
         ask.listener.onAnswer(ask.shard, answer);
     }
 
-    private void onDown(AnswerDecoder answer, long nowUs) {
+    private void onDown(long from, AnswerDecoder answer, long nowUs) {
+        if (answer.down() == 0) {
+            saidDown = List.of();
+            return;
+        }
         List<Long> shards = link.ownRegion().shards();
         AnswerLayout layout = AnswerLayout.of(answer);
         if (layout != null && layout.shards() != shards.hashCode()) {
             link.directory().doubt();
             return;
         }
+        saidDown = new ArrayList<>(Long.bitCount(answer.down()));
         for (long down = answer.down(); down != 0; down &= down - 1) {
-            remember(suspectUntilUs, shards.get(Long.numberOfTrailingZeros(down) % shards.size()), nowUs + DOWN_US);
+            saidDown.add(shards.get(Long.numberOfTrailingZeros(down) % shards.size()));
         }
+        saidDown.removeIf(shard -> shard == from);
+        saidDownUntilUs = nowUs + DOWN_US;
     }
 
     private static void write(Review review, ReviewEncoder into) {

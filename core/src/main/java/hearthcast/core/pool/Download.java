@@ -1,6 +1,7 @@
 package hearthcast.core.pool;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.Track;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.HomeCounter;
@@ -9,6 +10,7 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Assembly;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
@@ -60,6 +62,17 @@ public abstract class Download {
 
     private static final int LEAST_AT_ORIGIN = Chunks.COUNT / 8;
 
+    /** How long a viewer, and a relay, leave a full relay of parts alone. A stripe of a part holds its slot for about 70 ms. */
+    private static final long PART_REST_US = 70_000;
+
+    private static final long RELAY_PART_REST_US = 25_000;
+
+    /** No outsider is asked for what the boxes that are sending can do in this share of the time left. */
+    private static final double INSIDE_SHARE = 0.25;
+
+    /** A holder of a sliver is given all that it can send in this share of the time left, since between two leases its slot may go to another home. */
+    private static final double SLIVER_SPAN_SHARE = 0.5;
+
     public final Pool pool;
     public final int rung;
     public final int sequence;
@@ -73,10 +86,14 @@ public abstract class Download {
     /** Whether a parent is to push it, so that it bids at no box unasked. */
     boolean awaitsPush;
 
-    private final int wanted;
+    private final long wanted;
     private final List<Range> ranges = new ArrayList<>(4);
     private double chunkBytes;
-    private int verified;
+    private long verified;
+
+    /** Whether any pieces will do that give the whole segment. */
+    private boolean decodes;
+
     private int centralBytes;
     private int dials;
     private int misses;
@@ -112,8 +129,10 @@ public abstract class Download {
         this.dueUs = dueUs;
         segment = pool.reel.segment(rung, sequence);
         assembly = home.transport.assemble(segment);
-        wanted = pool.reel.chunks(rung, pool.stripe);
-        verified = ~wanted;
+        wanted = pool.sliver() >= 0
+                ? Sliver.pieces(pool.sliver())
+                : Pieces.ofChunks(pool.reel.chunks(rung, pool.stripe));
+        decodes = wanted == Pieces.CHUNKS;
         chunkBytes = pool.reel.bytes(rung) / Chunks.COUNT;
     }
 
@@ -167,7 +186,7 @@ public abstract class Download {
     }
 
     public final boolean isDone() {
-        return verified == -1;
+        return lacked(verified) == 0;
     }
 
     public final boolean isMoving() {
@@ -214,15 +233,21 @@ public abstract class Download {
 
     /** How many boxes have the rarest of the chunks that it needs. */
     public final int holders() {
-        return pool.holders(rung, sequence, ~verified);
+        if (!pool.isSlivered()) {
+            return pool.holders(rung, sequence, (int) lacked(verified));
+        }
+        Coverage coverage = pool.coverage(rung, sequence);
+        return Math.max(
+                coverage.holders(verified | Pieces.ofChunks(chunksAtOrigin())),
+                pool.sliver() < 0 ? 0 : coverage.holdersOf(pool.sliver()));
     }
 
     public final double heldBytes() {
-        return chunkBytes * Integer.bitCount(verified & wanted);
+        return chunkBytes * (Long.bitCount(decodes ? Pieces.CHUNKS : wanted) - missingPieces());
     }
 
     public final double missingBytes() {
-        return chunkBytes * Integer.bitCount(~verified);
+        return chunkBytes * missingPieces();
     }
 
     public final int centralBytes() {
@@ -231,24 +256,26 @@ public abstract class Download {
 
     /** The chunks that it fetches. */
     public final int wanted() {
-        return wanted;
+        return (int) wanted;
     }
 
     /** The first of them, as far as ranges that have ended leave no gap. */
     public final int prefix() {
-        int open = ~verified;
+        long open = wanted & ~verified;
         for (Range range : ranges) {
-            open |= range.chunks();
+            open |= range.pieces();
         }
-        return wanted & (Integer.lowestOneBit(open) - 1);
+        return (int) (wanted & (Long.lowestOneBit(open) - 1));
     }
 
     public final Segment prefixContent() {
-        return assembly.part(Chunks.first(wanted), Chunks.rangeEnd(prefix()));
+        return assembly.part(Pieces.first(wanted), Chunks.rangeEnd(prefix()));
     }
 
     public final Segment content() {
-        return wanted == -1 ? assembly.segment() : assembly.part(Chunks.first(wanted), Chunks.rangeEnd(wanted));
+        return wanted == Pieces.CHUNKS
+                ? assembly.segment()
+                : assembly.part(Pieces.first(wanted), Pieces.rangeEnd(wanted));
     }
 
     /** What its sources send together. One that has just been asked counts at the speed that it is known for. */
@@ -262,21 +289,22 @@ public abstract class Download {
 
     /** When it will be whole at its sources' present speeds, if ever. */
     public final long etaUs(long nowUs) {
-        int covered = verified;
+        long covered = verified;
         double longestS = 0;
         double bytesPerS = 0;
         for (Range range : ranges) {
             bytesPerS += range.rate();
-            if (range.hasBegun() && (range.chunks() & ~covered) != 0) {
-                covered |= range.chunks();
+            if (range.hasBegun() && (range.pieces() & lacked(covered)) != 0) {
+                covered |= range.pieces();
                 longestS = Math.max(longestS, range.secondsTo(range.end(), chunkBytes));
             }
         }
-        if (covered != -1 && bytesPerS == 0) {
+        boolean isCovered = lacked(covered) == 0;
+        if (!isCovered && bytesPerS == 0) {
             return Times.NEVER;
         }
-        double leftS = covered == -1 ? longestS : Math.max(longestS, missingBytes() / bytesPerS);
-        return nowUs + (long) (1e6 * Math.min(leftS, 1e6)) + (covered == -1 ? 0 : 2 * home.roundTripUs());
+        double leftS = isCovered ? longestS : Math.max(longestS, missingBytes() / bytesPerS);
+        return nowUs + (long) (1e6 * Math.min(leftS, 1e6)) + (isCovered ? 0 : 2 * home.roundTripUs());
     }
 
     /** What origins said of it earlier may no longer be true. */
@@ -304,42 +332,61 @@ public abstract class Download {
             uncoveredUs = Times.NEVER;
         }
         findSources(nowUs);
-        int coming = verified;
+        long coming = verified;
         for (Range range : ranges) {
-            coming |= range.isLeased() ? range.chunks() : 0;
+            coming |= range.isLeased() ? range.pieces() : 0;
         }
-        pool.waiting.keep(this, ~coming, nowUs);
+        pool.waiting.keep(this, (int) lacked(coming), nowUs);
     }
 
     private void findSources(long nowUs) {
-        int free = uncovered(nowUs);
-        if (free != 0 && nowUs < home.alarm.strain.restsUntilUs() && holders() > 0) {
+        if (pool.sliver() >= 0 && !isMoving()) {
+            Coverage coverage = pool.coverage(rung, sequence);
+            decodes = coverage.holdersOf(pool.sliver()) == 0 && coverage.holders(verified) > 0;
+        }
+        long covered = covered(nowUs);
+        if (lacked(covered) != 0 && nowUs < home.alarm.strain.restsUntilUs() && holders() > 0) {
             home.alarm.strain.onBoxAtHand();
         }
-        while (free != 0 && nowUs >= home.alarm.strain.restsUntilUs() && (ranges.isEmpty() || mayAddSource(nowUs))) {
+        while (lacked(covered) != 0
+                && nowUs >= home.alarm.strain.restsUntilUs()
+                && (ranges.isEmpty() || mayAddSource(nowUs) || needsAllAtOnce(nowUs))) {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
-            Link box = choose(free, nowUs);
-            int unasked = free & ~chunksAtOrigin();
-            int asked = unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(box != null, nowUs - uncoveredUs, nowUs)
+            Link box = choose(lacked(covered), nowUs);
+            if (box != null && box.outsider && canWaitForInsiders(lacked(covered), nowUs)) {
+                return;
+            }
+            // A second place in an origin's queue is no better than the first.
+            long asked = covered | Pieces.ofChunks(chunksAtOrigin());
+            // If the boxes' slivers cannot add up to the segment, an origin is asked for just the rest.
+            long unheld = pool.isSlivered() && !pool.isConnecting()
+                    ? head(
+                            wanted & Pieces.CHUNKS,
+                            asked | pool.namedCoverage(rung, sequence).pieces(),
+                            Chunks.COUNT)
+                    : 0;
+            long unasked = unheld != 0 ? unheld : head(wanted & Pieces.CHUNKS, asked, Chunks.COUNT);
+            boolean boxAtHand = box != null && unheld == 0;
+            long dialled = unasked != 0 && mayTryOrigin(nowUs) && turnsToOrigin(boxAtHand, nowUs - uncoveredUs, nowUs)
                     ? dialOrigin(unasked, nowUs)
                     : 0;
-            if (asked != 0) {
-                if (box != null && pressed) {
+            if (dialled != 0) {
+                if (boxAtHand && pressed) {
                     originRestsUntilUs = nowUs + 1;
                 } else {
-                    free &= ~asked;
+                    covered |= dialled;
                 }
             } else if (box != null) {
                 double spanS = Math.max(
                         spanS(nowUs), home.jam.delays(nowUs) && rung == 0 ? JAM_SPAN_SHARE * leftUs(nowUs) / 1e6 : 0);
                 int most = Math.clamp((long) Math.ceil(box.bytesPerS() * spanS / chunkBytes), 1, Chunks.COUNT);
-                int taken = dialBox(box, free, most, nowUs);
-                free &= ~taken;
+                long taken = dialBox(box, -1, covered, most, nowUs);
                 Link rival = pressed ? choose(taken, nowUs) : null;
                 if (rival != null) {
-                    dialBox(rival, taken, Chunks.COUNT, nowUs);
+                    dialBox(rival, taken, covered, Chunks.COUNT, nowUs);
                 }
+                covered |= taken;
             } else {
                 if (ranges.size() < MOST_SOURCES && !awaitsPush) {
                     onStuck(nowUs - uncoveredUs, nowUs);
@@ -347,11 +394,16 @@ public abstract class Download {
                 return;
             }
         }
-        int sending = verified;
+        long sending = verified;
         for (Range range : ranges) {
-            sending |= range.hasBegun() ? range.chunks() : 0;
+            sending |= range.hasBegun() ? range.pieces() : 0;
         }
-        uncoveredUs = sending == -1 || home.line.isFull() ? Times.NEVER : uncoveredUs;
+        uncoveredUs = lacked(sending) == 0 || home.line.isFull() ? Times.NEVER : uncoveredUs;
+    }
+
+    /** A sliver that is begun only when the line has room comes last and alone, at the speed of one slow box. */
+    private boolean needsAllAtOnce(long nowUs) {
+        return pool.isSlivered() && rank(nowUs) == Rank.RESCUE && hedges(nowUs);
     }
 
     /** How often it has bid for a lease. */
@@ -387,25 +439,25 @@ public abstract class Download {
     public final int chunksAtOrigin() {
         int chunks = 0;
         for (Range range : ranges) {
-            chunks |= range.link == null ? range.chunks() : 0;
+            chunks |= range.link == null ? (int) range.pieces() : 0;
         }
         return chunks;
     }
 
     /** The chunks that it lacks, and has asked nobody for. */
     final int unasked() {
-        int covered = verified;
+        long covered = verified;
         for (Range range : ranges) {
-            covered |= range.chunks();
+            covered |= range.pieces();
         }
-        return ~covered;
+        return (int) lacked(covered);
     }
 
     /** Answers a parent's call for these chunks. Returns false if it needs none of them. */
     final boolean take(Link parent, int chunks, long nowUs) {
         int piece = Chunks.head(chunks & unasked(), Chunks.COUNT);
         if (piece != 0) {
-            open(parent, piece, nowUs);
+            open(parent, Pieces.ofChunks(piece), nowUs);
         }
         return piece != 0;
     }
@@ -437,14 +489,14 @@ public abstract class Download {
         if (missedEarly && sequence <= pool.edge.sequence()) {
             forgetMisses();
         }
-        int later = verified;
+        long later = verified;
         for (int at = ranges.size() - 1; at >= 0; at--) {
             Range range = ranges.get(at);
             range.credit(nowUs);
             int next = range.reached();
             int end = range.end();
             // The chunk in hand is given up only once it is in.
-            while (end > next && ((end - 1 > next ? later : verified) >>> (end - 1) & 1) != 0) {
+            while (end > next && (lacked(end - 1 > next ? later : verified) >>> (end - 1) & 1) == 0) {
                 end--;
             }
             if (isOutrun(at, next)) {
@@ -462,7 +514,7 @@ public abstract class Download {
                     home.count(HomeCounter.HEDGES);
                     range.shorten(end);
                 }
-                later |= range.hasBegun() ? Chunks.mask(next, end) : 0;
+                later |= range.hasBegun() ? Pieces.mask(next, end) : 0;
             }
         }
     }
@@ -486,9 +538,9 @@ public abstract class Download {
             misses++;
             // What can wait comes back less often to a box that stays full.
             int doublings = rank(now).isAbove(Rank.SOON) ? 0 : Math.min(box.busy, 1);
-            box.onBusy(rank(now), !turnedAway, now + (restUs(now) << doublings));
+            box.onBusy(rank(now), !turnedAway, now + (busyRestUs(now) << doublings));
             onTried(true);
-            if (pool.reel.isLive() && !home.forCopy) {
+            if (pool.reel.isLive() && !pool.reel.isOfParts() && !home.forCopy) {
                 pool.waiting.join(box, this, now);
             }
         }
@@ -552,6 +604,10 @@ public abstract class Download {
         boolean isNews = lacking.add(used.address());
         boolean hasOther =
                 home.origins.onMissing(used, isExpected && pool.reel.title().live());
+        if (!isNews && hasOther && pool.hasOverdueAsk()) {
+            // No pass for another origin has come since its first miss, and none may in time.
+            home.origins.onUnanswered();
+        }
         boolean isSilenceBehind = !hasOther && home.origins.hasChoice();
         awaitsSilent = (isSilenceBehind || (awaitsSilent && !isNews))
                 && !pool.reel.isLive()
@@ -590,7 +646,7 @@ public abstract class Download {
         if (pool.reel.isLive()) {
             // It may also be a moment late, or the stream may have ended. So two origins are asked, and then it rests
             // in full.
-            int rounds = hasOther ? originMisses / 2 : originMisses;
+            int rounds = (hasOther ? originMisses / 2 : originMisses) / pool.reel.partsPerSegment();
             originRestsUntilUs = nowUs
                     + Backoff.jittered(
                             100_000,
@@ -657,13 +713,33 @@ public abstract class Download {
         return false;
     }
 
-    /** The chunks that are not on their way in good time. A source is never blamed for the home's own line. */
-    private int uncovered(long nowUs) {
+    /** The pieces that would each bring these nearer to what it fetches. */
+    private long lacked(long pieces) {
+        return decodes && (wanted & ~pieces) != 0 ? Pieces.usefulTo(pieces) : wanted & ~pieces;
+    }
+
+    private int missingPieces() {
+        return decodes ? Pieces.lackedBy(verified) : Long.bitCount(wanted & ~verified);
+    }
+
+    /** The first unbroken range of those offered, up to so many, of which each adds to what is covered. */
+    private long head(long offered, long covered, int most) {
+        long range = 0;
+        for (long next = Long.lowestOneBit(offered & lacked(covered));
+                (next & offered & lacked(covered | range)) != 0 && Long.bitCount(range) < most;
+                next <<= 1) {
+            range |= next;
+        }
+        return range;
+    }
+
+    /** The pieces that are in, or on their way in good time. A source is never blamed for the home's own line. */
+    private long covered(long nowUs) {
         long leftUs = dueUs - nowUs;
         double horizonS = hedges(nowUs) ? horizonS(nowUs) : Double.POSITIVE_INFINITY;
         double toleratedS = Math.min(TOLERANCE * horizonS, Math.min((double) leftUs / 1e6 - SPARE_S, MOST_TOLERATED_S));
         boolean lineIsExcuse = home.line.isKnown() || home.line.seconds(missingBytes()) < 0.5e-6 * (double) leftUs;
-        int covered = verified;
+        long covered = verified;
         for (Range range : ranges) {
             int end = range.end();
             if (range.isTimed() && !(lineIsExcuse && home.line.limits(range.rate()))) {
@@ -675,29 +751,47 @@ public abstract class Download {
                     && nowUs - range.dialledUs > range.firstByteUs() + leftUs / 4) {
                 end = range.first;
             }
-            covered |= Chunks.mask(range.first, end);
+            covered |= Pieces.mask(range.first, end);
         }
-        return ~covered;
+        return covered;
     }
 
-    private @Nullable Link choose(int chunks, long nowUs) {
+    /** Whether its own ISP's boxes are taken up only by this home, and have time enough. Waiting for full ones cost downgrades. */
+    private boolean canWaitForInsiders(long chunks, long nowUs) {
+        return misses == 0
+                && !isLate()
+                && 1e6 * missingBytes()
+                        < INSIDE_SHARE * leftUs(nowUs) * pool.sendingInsideBytesPerS(rung, sequence, chunks);
+    }
+
+    private @Nullable Link choose(long pieces, long nowUs) {
         // A box is of use if it can send one chunk in most of the time left, and within a lease.
         double leastBytesPerS = chunkBytes * 1e6 / Math.clamp((dueUs - nowUs) * 7 / 10, 200_000, 4_000_000);
         int most = rank(nowUs).isAbove(Rank.COPY) ? MOST_SLOTS : MOST_SOURCES;
         return !awaitsPush && ranges.size() < MOST_SOURCES && home.line.transfers() < most
-                ? pool.choose(rung, sequence, chunks, rank(nowUs), leastBytesPerS, nowUs)
+                ? pool.choose(rung, sequence, pieces, rank(nowUs), leastBytesPerS, nowUs)
                 : null;
     }
 
-    private int dialBox(Link box, int free, int most, long nowUs) {
-        return open(box, Chunks.head(free & box.offers(rung, sequence), most), nowUs);
+    private long dialBox(Link box, long among, long covered, int most, long nowUs) {
+        long offered = among & box.offers(rung, sequence);
+        if (pool.reel.isLive() || box.offers(rung, sequence) == Pieces.CHUNKS) {
+            return open(box, head(offered, covered, most), nowUs);
+        }
+        // A box stores each of its slivers apart.
+        long sliver = Sliver.pieces(Sliver.of(Pieces.first(offered & lacked(covered))));
+        return open(
+                box,
+                head(offered & sliver, covered, Math.max(most, (int)
+                        Math.ceil(box.bytesPerS() * SLIVER_SPAN_SHARE * leftUs(nowUs) / 1e6 / chunkBytes))),
+                nowUs);
     }
 
-    private int open(Link box, int chunks, long nowUs) {
-        Ticket ticket = box.ticket(segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs + leadUs()), isLate());
+    private long open(Link box, long pieces, long nowUs) {
+        Ticket ticket = box.ticket(segment, Long.bitCount(pieces), rank(nowUs), leftUs(nowUs + leadUs()), isLate());
         dials++;
-        ranges.add(new Range(home, this, box, null, ticket, chunks));
-        return chunks;
+        ranges.add(new Range(home, this, box, null, ticket, pieces));
+        return pieces;
     }
 
     private boolean mayTryOrigin(long nowUs) {
@@ -710,7 +804,7 @@ public abstract class Download {
     }
 
     /** Returns the chunks that it has asked for. What a small share cannot send in time is left for the next origin. */
-    private int dialOrigin(int free, long nowUs) {
+    private long dialOrigin(long free, long nowUs) {
         Origins.Access access = home.origins.access();
         if (access == null) {
             if (!pool.isNew()) {
@@ -718,13 +812,13 @@ public abstract class Download {
             }
             return 0;
         }
-        int chunks = Chunks.head(free, Chunks.COUNT);
+        long chunks = free;
         double inTime = home.origins.bytesPerS(access) * ORIGIN_SPAN_SHARE * leftUs(nowUs) / 1e6 / chunkBytes;
-        int part = Chunks.head(free, Math.clamp((long) inTime, LEAST_AT_ORIGIN, Chunks.COUNT));
+        long part = Pieces.ofChunks(Chunks.head((int) free, Math.clamp((long) inTime, LEAST_AT_ORIGIN, Chunks.COUNT)));
         if (part != chunks && rank(nowUs).isAbove(Rank.COPY) && looksForRoom(access)) {
             chunks = part;
         }
-        Ticket ticket = home.origins.ticket(access, segment, Integer.bitCount(chunks), rank(nowUs), leftUs(nowUs));
+        Ticket ticket = home.origins.ticket(access, segment, Long.bitCount(chunks), rank(nowUs), leftUs(nowUs));
         dials++;
         ranges.add(new Range(home, this, null, access, ticket, chunks));
         return chunks;
@@ -754,7 +848,7 @@ public abstract class Download {
     private void keep(Range range) {
         leased |= range.isLeased();
         if (range.reached() > range.first) {
-            int reached = Chunks.mask(range.first, range.reached());
+            long reached = Pieces.mask(range.first, range.reached());
             verifiedUs = (reached & ~verified) != 0 ? home.nowUs() : verifiedUs;
             verified |= reached;
             chunkBytes = Math.max(1, range.chunkBytes());
@@ -767,6 +861,12 @@ public abstract class Download {
 
     final int leftUs(long nowUs) {
         return Math.clamp(dueUs - nowUs, 0, Integer.MAX_VALUE);
+    }
+
+    private long busyRestUs(long nowUs) {
+        return pool.reel.isOfParts()
+                ? Backoff.spread(home.forCopy ? RELAY_PART_REST_US : PART_REST_US, home.random())
+                : restUs(nowUs);
     }
 
     /** How long a source that failed is left alone: a tenth of the time that remains. */

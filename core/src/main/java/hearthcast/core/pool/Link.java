@@ -1,5 +1,6 @@
 package hearthcast.core.pool;
 
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.reach.Way;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.Times;
@@ -18,6 +19,7 @@ import hearthcast.protocol.message.Outcome;
 import hearthcast.protocol.message.PunchDecoder;
 import hearthcast.protocol.message.Stage;
 import hearthcast.protocol.message.SubscribeEncoder;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Sizes;
@@ -36,6 +38,13 @@ final class Link {
 
     final Grant grant;
     final boolean far;
+
+    /** Whether it is of another ISP, and so only a spare. */
+    final boolean outsider;
+
+    /** Whether homes behind symmetric routers may depend on it. */
+    final boolean scarce;
+
     final long endUs;
     final Prover prover = new Prover();
 
@@ -59,6 +68,10 @@ final class Link {
     private final Way way;
     private final double advertisedBytesPerS;
     private final int[] held;
+
+    /** For each rung, the pieces that it has of every segment of a run. */
+    private final long[] slivers;
+
     private int first;
     private long token;
     private int heardSerial = -1;
@@ -80,6 +93,11 @@ final class Link {
     private long greetedUs = Times.LONG_AGO;
     private long echoedUs;
     private long sentUs;
+    /** When it last said anything, and when it last had a newer segment. */
+    private long heardUs;
+
+    private long movedUs;
+    private boolean isProbed;
     private double bytesPerS;
     private long measuredUs = Times.LONG_AGO;
     private long restsUntilUs;
@@ -94,16 +112,25 @@ final class Link {
         this.grant = grant;
         key = home.link.mac().wrap(new Key(field.key0(), field.key1()), grant.term(), grant.number(), grant.mint());
         far = home.asker.isAbroad(shard);
+        outsider = (field.open() & Fields.OUTSIDER) != 0;
+        scarce = (field.open() & Fields.SCARCE) != 0;
         way = new Way(Fields.address(field.address()), Fields.address(field.alternate()));
-        endUs = now + grant.lifeUs();
+        endUs = now + grant.lastsUs();
         advertisedBytesPerS = Math.max(1, field.kilobytesPerS()) * 1e3;
         first = pool.reel.first();
         held = new int[pool.reel.top() + 1];
-        Arrays.fill(held, 0, Math.min(held.length, field.shelved()), -1);
+        slivers = new long[held.length];
+        if (field.shelved() < Sizes.SHELVED_SLIVER) {
+            Arrays.fill(held, 0, Math.min(held.length, field.shelved()), -1);
+        } else {
+            slivers[pool.bestRung()] = Sliver.piecesOfSet(1 << (field.shelved() - Sizes.SHELVED_SLIVER));
+        }
         stripe = field.shelved() > 0 ? -1 : 0;
         echoedUs = now - 1;
+        heardUs = now;
+        movedUs = now;
         sentUs = now;
-        greetUs = now + (field.open() == 0 ? home.asker.openingUs() : 0);
+        greetUs = now + ((field.open() & Fields.NEEDS_NO_PUNCH) == 0 ? home.asker.openingUs() : 0);
     }
 
     boolean isConnected() {
@@ -113,6 +140,10 @@ final class Link {
     /** Whether it has not answered yet, and still may. */
     boolean isConnecting() {
         return !everConnected && greetUs != Times.NEVER;
+    }
+
+    boolean mayAnswer() {
+        return connected || isConnecting();
     }
 
     /** Whether a new grant on the same box might do better, as after this home's router has given it another port. */
@@ -130,13 +161,43 @@ final class Link {
         return untilUs < endUs && leases < Run.leases(grant.mint()) * 7 / 8;
     }
 
+    /** The share of its grant that is used up, in leases or in time. */
+    double wear() {
+        return Math.max((double) leases / Run.leases(grant.mint()), (double) ageUs() / grant.lifeUs());
+    }
+
     boolean isOver(long nowUs) {
         return !inUse && (nowUs >= endUs || leases >= Run.leases(grant.mint()));
     }
 
-    /** The chunks of this segment that it can be asked for. */
-    int offers(int rung, int sequence) {
-        return connected && has(rung, sequence) ? pool.reel.chunks(rung, stripe) : 0;
+    /** The pieces of this segment that it can be asked for. */
+    long offers(int rung, int sequence) {
+        return connected ? pieces(rung, sequence) : 0;
+    }
+
+    /** Those that it has, whether or not it has answered. */
+    long pieces(int rung, int sequence) {
+        long chunks = has(rung, sequence) ? Sliver.piecesOfStripe(pool.reel.chunks(rung, stripe)) : 0;
+        return chunks != Pieces.CHUNKS && slivers[rung] != 0 && pool.reel.spans(sequence)
+                ? chunks | slivers[rung]
+                : chunks;
+    }
+
+    boolean hasSlivers() {
+        long any = 0;
+        for (long pieces : slivers) {
+            any |= pieces;
+        }
+        return any != 0 || isCopyingSliver();
+    }
+
+    /** What it has, or is getting, of a run. */
+    long promised(int rung) {
+        return pieces(rung, pool.reel.end() - 1) | (rung == 0 && isCopyingSliver() ? Sliver.piecesOfStripe(stripe) : 0);
+    }
+
+    private boolean isCopyingSliver() {
+        return Sliver.ofStripe(stripe) >= 0 && !pool.reel.isLive();
     }
 
     /** By its own word, or until then by the shard's. */
@@ -286,6 +347,26 @@ final class Link {
         greet();
     }
 
+    /** When to {@link #probe} it, if it usually has news this often. While a channel stands still, that is ever less often. */
+    long quietFromUs(long usualUs) {
+        return isProbed ? Times.NEVER : heardUs + Math.max(usualUs, heardUs - movedUs);
+    }
+
+    /** It is doubted unless it answers at once. */
+    void probe() {
+        isProbed = true;
+        greetings = 0;
+        greet();
+    }
+
+    boolean isProbed() {
+        return isProbed;
+    }
+
+    boolean fellSilentAfter(long atUs) {
+        return everConnected && !connected && heardUs > atUs;
+    }
+
     /** Takes over what was learned under an earlier grant on the same box. */
     void inherit(Link earlier) {
         bytesPerS = earlier.bytesPerS;
@@ -306,6 +387,10 @@ final class Link {
                 home.asker.review(grant, shard, Outcome.UNREACHABLE, 0);
             }
         } else if (nowUs >= greetUs) {
+            if (isProbed && connected) {
+                connected = false;
+                way.onSilence();
+            }
             greet();
             // The shard should hear of it with the ask that this is about to cause.
             if (!connected && greetings == 2) {
@@ -388,11 +473,23 @@ final class Link {
         leases = Math.max(leases, leasesTaken);
         stripe = have.stripe();
         viewers = have.viewers();
+        int before = newest();
+        int bestBefore = newest(pool.bestRung());
         first = have.first();
         onRungs(have.rungs());
+        heardUs = now;
+        if (pool.reel.isOfParts() && !home.forCopy && newest(pool.bestRung()) > bestBefore) {
+            busyRank = Rank.COPY;
+            busyUntilUs = now + pool.holdOffUs(this);
+        }
+        movedUs = newest() > before || !everConnected ? now : movedUs;
+        isProbed = false;
         onHeard();
         // The box sends its news only to an address that has echoed its token.
-        if (!proven && stripe != 0 && held[held.length - 1] != -1) {
+        if (!proven
+                && stripe != 0
+                && held[held.length - 1] != -1
+                && (slivers[held.length - 1] == 0 || isCopyingSliver())) {
             greet();
         }
         return true;
@@ -412,7 +509,7 @@ final class Link {
     }
 
     long ageUs() {
-        return home.nowUs() - (endUs - grant.lifeUs());
+        return home.nowUs() - (endUs - grant.lastsUs());
     }
 
     private int newestOf(int segments) {
@@ -430,8 +527,11 @@ final class Link {
             home.link.directory().doubt();
         }
         Arrays.fill(held, 0);
+        Arrays.fill(slivers, 0);
         for (int rung = 0; rungs.hasNext() && granted >= 0; rung++) {
             held[agrees ? rung : granted] = rungs.next().segments();
+            boolean tellsSlivers = rungs.actingBlockLength() >= HaveDecoder.RungsDecoder.sbeBlockLength();
+            slivers[agrees ? rung : granted] = tellsSlivers ? Sliver.piecesOfSet(rungs.slivers()) : 0;
         }
     }
 

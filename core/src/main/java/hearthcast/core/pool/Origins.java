@@ -61,6 +61,7 @@ public final class Origins {
     private final Map<Integer, Long> places = new TreeMap<>();
 
     private final Choices choices = new Choices();
+    private final Paces paces;
     private final Map<Long, Access> passes = new TreeMap<>();
     private @Nullable Access access;
     private long missing = -1;
@@ -78,6 +79,7 @@ public final class Origins {
 
     Origins(HomeLink link) {
         this.link = link;
+        paces = new Paces(link.witness());
     }
 
     /** Whether the origin that the pass is for had less than this to spare. */
@@ -185,6 +187,18 @@ public final class Origins {
     void onServed() {
         refusals = 0;
         noneLendsSinceUs = Times.NEVER;
+    }
+
+    /**
+     * A viewer's transfer has ended, whole or not. Returns whether its origin is slow although it has room, and a pass for another is needed.
+     */
+    boolean onSent(Access used, int bytes, long tookUs, double topBytesPerS, Rank rank) {
+        return hasChoice()
+                && spareBytesPerS > SPARE_TIMES * topBytesPerS
+                && paces.onSent(used.address, bytes, tookUs, topBytesPerS, rank.isAbove(Rank.AHEAD), link.nowUs())
+                && isSlow(used.address)
+                && turnFrom(used, false)
+                && isAt(used);
     }
 
     /** @param mostUs the longest rest */
@@ -301,7 +315,13 @@ public final class Origins {
     }
 
     private boolean isAvoided(long origin) {
-        return hasFailed(origin) || link.nowUs() < lackingUntilUs.getOrDefault(origin, Times.LONG_AGO);
+        return hasFailed(origin)
+                || isSlow(origin)
+                || link.nowUs() < lackingUntilUs.getOrDefault(origin, Times.LONG_AGO);
+    }
+
+    private boolean isSlow(long origin) {
+        return paces.isAvoided(origin, listed().size(), link.nowUs());
     }
 
     /**
@@ -315,6 +335,9 @@ public final class Origins {
         others.removeIf(origin -> origin == used.address || hasFailed(origin));
         if (others.stream().allMatch(this::isAvoided)) {
             lackingUntilUs.clear();
+        }
+        if (others.stream().allMatch(this::isSlow)) {
+            paces.forget();
         }
         others.removeIf(this::isAvoided);
         for (long origin : others) {

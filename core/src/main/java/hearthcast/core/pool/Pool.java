@@ -1,7 +1,10 @@
 package hearthcast.core.pool;
 
+import hearthcast.core.catalog.Hand;
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.catalog.WideLine;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.Rank;
@@ -10,6 +13,7 @@ import hearthcast.protocol.message.FeedDecoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.Stage;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +28,36 @@ public final class Pool {
 
     /** And so many relays of each stripe, or sources of a copy. */
     private static final int ENOUGH_RELAYS = 2;
+
+    /** Downloads of parts are looked at this often. */
+    public static final long PART_TICK_US = 40_000;
+    /** A relay of parts has news of each. One that is quiet for this much longer must answer a greeting. */
+    private static final long QUIET_US = 200_000;
+    /** Relays that fell silent within this time may have left together. */
+    private static final long LATELY_US = 2_000_000;
+
+    /** Slivers have enough holders if it takes the loss of so many to stop a segment: without parity, and with it. */
+    private static final int ENOUGH_PLAIN = 2;
+
+    private static final int ENOUGH_CODED = 4;
+
+    /** A box that others depend on is drawn this much less often. */
+    private static final double SCARCE_WEIGHT = 0.02;
+
+    /** See {@link #holdOffUs}: for each of a relay's viewers, for each time in a row that it was full, and in all. */
+    private static final long HOLD_OFF_US = 8_000;
+
+    private static final long BUSY_HOLD_OFF_US = 50_000;
+    private static final long MOST_HOLD_OFF_US = 330_000;
+
+    /**
+     * A grant's leases last half a minute of parts. So that one ask renews them all, a relay whose grant is this worn is left
+     * alone for longer while another's is not, and an ask is also for all that are half worn.
+     */
+    private static final double WORN = 0.75;
+
+    private static final double HALF_WORN = 0.4;
+    private static final long SPARED_US = 200_000;
 
     private static final int MOST_LINKS = 40;
 
@@ -46,8 +80,17 @@ public final class Pool {
     /** The shards of other regions have been asked too within this time. */
     private static final long SEARCH_US = 1_200_000;
 
+    /** A copy is of use only to a run that plays for this much longer, and whose boxes send less than so many times its rate. */
+    private static final long GO_BETWEEN_US = 12_000_000;
+
+    private static final double SUPPLIED_TIMES = 1.5;
+
+    /** Boxes that are copying a run have more of it at least this often. */
+    private static final long GROWING_US = 3_000_000;
+
     public final Reel reel;
     public final Edge edge;
+    public final Throughput throughput = new Throughput();
 
     /** The chunks that the home wants of each segment: all, or a relay's stripe. */
     final int stripe;
@@ -74,13 +117,19 @@ public final class Pool {
     private long untilUs = Times.NEVER;
     private long tendUs;
     private long likedUs = Times.LONG_AGO;
+    private long grewUs = Times.LONG_AGO;
+    private int sound;
     private boolean starved;
     private boolean root;
+    private boolean slivered;
+    private int sliver;
 
     Pool(Pools home, Reel reel, int stripe) {
         this.home = home;
         this.reel = reel;
         this.stripe = stripe;
+        sliver = reel.isLive() ? -1 : Sliver.ofStripe(stripe);
+        slivered = sliver >= 0;
         edge = new Edge(reel.periodUs());
         relayed = new Edge[reel.isLive() ? reel.top() + 1 : 0];
         Arrays.setAll(relayed, _ -> new Edge(reel.periodUs()));
@@ -117,6 +166,12 @@ public final class Pool {
         }
     }
 
+    /** The home wants only this sliver of each segment. Call it before any download begins. */
+    public void wantSliver(int number) {
+        sliver = number;
+        slivered = true;
+    }
+
     /** Says which segment the home needs next and by when, and when it will have no more use for the pool. */
     public void expect(int next, long atUs, long lastUs) {
         tendUs = atUs < neededUs || lastUs > untilUs + reel.periodUs() ? 0 : tendUs;
@@ -148,7 +203,9 @@ public final class Pool {
     /** A download that matters has waited too long for a source. */
     public void onShort(int rung) {
         // A throng's relays are all about as full, so more grants would only load the shard.
-        boolean isInVain = isThronged && rung > 0 && (home.asker.isCongested() || connected() >= ENOUGH * Reel.STRIPES);
+        boolean isInVain = isThronged
+                && rung > 0
+                && (home.asker.isCongested() || (connected() >= ENOUGH * Reel.STRIPES && !reel.isOfParts()));
         if (!isInVain && search.onShort(rung)) {
             while (links.size() >= MOST_LINKS && forgetWorst()) {}
             poke();
@@ -229,6 +286,15 @@ public final class Pool {
                 && home.origins.mayHideAChannel();
     }
 
+    /** Whether its boxes seem to be copying the run. */
+    public boolean isGrowing() {
+        return home.nowUs() - grewUs < GROWING_US || isConnecting();
+    }
+
+    boolean hasOverdueAsk() {
+        return search.hasOverdueAsk();
+    }
+
     public boolean isUnanswered() {
         return search.isUnanswered();
     }
@@ -250,14 +316,26 @@ public final class Pool {
         return count;
     }
 
+    /** The share of its relays that have just fallen silent. */
+    public double lostShare() {
+        int lost = 0;
+        for (Link link : links) {
+            lost += link.fellSilentAfter(home.nowUs() - LATELY_US) ? 1 : 0;
+        }
+        return (double) lost / Math.max(1, lost + connected());
+    }
+
     /** How many boxes have the rarest of these chunks. */
     public int holders(int rung, int number, int chunks) {
+        if (slivered) {
+            return coverage(rung, number).holders(Pieces.ofChunks(~chunks));
+        }
         int fewest = Integer.MAX_VALUE;
         for (int part = 0; part < parts(); part++) {
             int count = 0;
             int mask = part(part) & chunks;
             for (Link link : links) {
-                count += (link.offers(rung, number) & mask) == 0 ? 0 : 1;
+                count += ((int) link.offers(rung, number) & mask) == 0 ? 0 : 1;
             }
             fewest = mask == 0 ? fewest : Math.min(fewest, count);
         }
@@ -284,6 +362,12 @@ public final class Pool {
     /** The segments of a run that some box has on this rung. Bit n stands for the nth. */
     public int offered(int rung) {
         int segments = 0;
+        if (slivered) {
+            for (int number = reel.first(); number < reel.end(); number++) {
+                segments |= suppliesCopy(coverage(rung, number)) ? 1 << (number - reel.first()) : 0;
+            }
+            return segments;
+        }
         for (Link link : links) {
             segments |= link.isConnected() ? link.held(rung) : 0;
         }
@@ -301,6 +385,9 @@ public final class Pool {
 
     /** How fast the segment could come, by its worst stripe. */
     public double supply(int rung, int number, Count count) {
+        if (slivered && holders(rung, number, -1) < (count == Count.BUT_BEST ? 2 : 1)) {
+            return 0;
+        }
         double least = Double.MAX_VALUE;
         for (int part = 0; part < parts(); part++) {
             double near = 0;
@@ -308,10 +395,12 @@ public final class Pool {
             double bestNear = 0;
             double bestFar = 0;
             for (Link link : links) {
-                int offers = link.offers(rung, number);
+                // Any slivers will do, so their holders add up as those of whole copies do.
+                int offers = slivered && link.offers(rung, number) != 0 ? -1 : (int) link.offers(rung, number);
                 if ((offers & part(part)) != 0) {
-                    double own =
-                            count == Count.OWN_PART ? link.capacity() / Math.max(1, link.viewers) : link.bytesPerS();
+                    double own = count == Count.OWN_PART
+                            ? link.capacity() / Math.max(1, sharers(link, rung))
+                            : link.bytesPerS();
                     double whole = own * Chunks.COUNT / Integer.bitCount(offers);
                     near += link.far ? 0 : whole;
                     far += link.far ? whole / 2 : 0;
@@ -328,19 +417,42 @@ public final class Pool {
         return least;
     }
 
+    /** A box that has one hand of a run is asked for only that part of what its viewers play. */
+    private double sharers(Link link, int rung) {
+        return !reel.isLive() && Hand.isOne(link.held(rung)) ? (double) link.viewers / Hand.COUNT : link.viewers;
+    }
+
     /** What the boxes nearby that have a segment of a run can send together, with those that are about to answer. */
     public double namedBytesPerS(int rung, int number) {
         double sum = 0;
         for (Link link : links) {
-            sum += !link.far && link.has(rung, number) && (link.isConnected() || link.isConnecting())
-                    ? link.bytesPerS()
-                    : 0;
+            sum += !link.far && link.pieces(rung, number) != 0 && link.mayAnswer() ? link.bytesPerS() : 0;
         }
         return sum;
     }
 
-    int named() {
-        return links.size();
+    /** Whether it deals in slivers, so that it matters which boxes it has, and not just how many. */
+    public boolean isSlivered() {
+        return slivered;
+    }
+
+    /** The one that the home wants, or -1. */
+    int sliver() {
+        return sliver;
+    }
+
+    Coverage coverage(int rung, int number) {
+        return new Coverage(links, Link::isConnected, link -> link.pieces(rung, number));
+    }
+
+    /** With the boxes that may still answer. */
+    Coverage namedCoverage(int rung, int number) {
+        return new Coverage(links, Link::mayAnswer, link -> link.pieces(rung, number));
+    }
+
+    /** Whether the boxes that were named will be too few, however many of them answer. */
+    boolean hasNamedFew() {
+        return slivered ? !isEnough(namedCoverage(bestRung(), reel.end() - 1)) : links.size() < ENOUGH;
     }
 
     /** Whether it feeds a relay. */
@@ -404,7 +516,18 @@ public final class Pool {
         }
         tendUs = playingUs;
         for (Link link : links) {
+            if (reel.isOfParts() && link.isConnected()) {
+                long quietUs = link.quietFromUs(reel.periodUs() + QUIET_US);
+                if (nowUs >= quietUs) {
+                    link.probe();
+                } else {
+                    tendUs = Math.min(tendUs, quietUs);
+                }
+            }
             tendUs = Math.min(tendUs, link.tend(nowUs));
+        }
+        if (reel.isOfParts()) {
+            countSound(nowUs);
         }
         tendUs = Math.min(tendUs, search.tend(nowUs));
         return tendUs;
@@ -418,18 +541,16 @@ public final class Pool {
             int count = 0;
             double bytesPerS = 0;
             for (Link link : links) {
-                if (link.isConnected()
-                        && (!link.far || search.isHeardAtHome())
-                        && link.faults == 0
+                if (isSound(link, byUs)
                         && !isStuck(link, nowUs)
-                        && link.lasts(byUs)
-                        && (link.stripe & part(part)) != 0) {
+                        && (link.stripe & part(part)) != 0
+                        && (link.held(0) != 0 || !link.hasSlivers())) {
                     count++;
                     bytesPerS += link.bytesPerS();
                 }
             }
             boolean enough = reel.isLive() || home.forCopy
-                    ? count >= ENOUGH_RELAYS
+                    ? count >= enoughRelays()
                     : count >= 3 * ENOUGH
                             || (count >= ENOUGH * (home.isBlind() ? 2 : 1)
                                     && bytesPerS >= 4 * reel.bytesPerS(bestRung()));
@@ -438,9 +559,45 @@ public final class Pool {
                     >= (home.jam.delays(nowUs)
                             ? 1
                             : home.asker.isCongested() ? (reel.isLive() ? 1 : 2) : Integer.MAX_VALUE);
-            lacking |= enough || makesDo ? 0 : part(part) & stripe;
+            lacking |= slivered
+                    ? lackedSlivers(enough || makesDo, byUs, nowUs)
+                    : enough || makesDo ? 0 : part(part) & stripe;
         }
         return lacking;
+    }
+
+    private int enoughRelays() {
+        return isRelays() || isThronged ? reel.parents() : ENOUGH_RELAYS;
+    }
+
+    /** @param wholesWillDo whether the boxes that have whole segments, of the lowest rung at least, are enough */
+    private int lackedSlivers(boolean wholesWillDo, long byUs, long nowUs) {
+        Coverage best = new Coverage(links, link -> isSound(link, byUs), link -> link.promised(bestRung()));
+        Coverage lowest = new Coverage(links, link -> isSound(link, byUs), link -> link.promised(0));
+        if (home.forCopy) {
+            return suppliesCopy(best) ? 0 : -1;
+        } else if (home.jam.delays(nowUs) || home.asker.isCongested()) {
+            return wholesWillDo || lowest.holders(0) > 0 ? 0 : -1;
+        } else if (!isEnough(best)) {
+            return isCoded() ? -1 : best.rarerThan(ENOUGH_PLAIN);
+        }
+        return wholesWillDo || lowest.holders(0) >= ENOUGH - 1 || (reel.suitsSlivers(0) && isEnough(lowest)) ? 0 : -1;
+    }
+
+    private boolean isEnough(Coverage coverage) {
+        return coverage.holders(0) >= ENOUGH_CODED || coverage.rarerThan(ENOUGH_PLAIN) == 0;
+    }
+
+    private boolean suppliesCopy(Coverage coverage) {
+        return coverage.holders(0) > 0 || (sliver >= 0 && coverage.holdersOf(sliver) > 0);
+    }
+
+    private boolean isCoded() {
+        return Sliver.kinds(reel.title()) > Sliver.COUNT;
+    }
+
+    private boolean isSound(Link link, long byUs) {
+        return link.isConnected() && (!link.far || search.isHeardAtHome()) && link.faults == 0 && link.lasts(byUs);
     }
 
     /** Whether few of a viewer's boxes for a run, connected or not, have the rung that it would like and still needs. */
@@ -449,7 +606,42 @@ public final class Pool {
         for (Link link : links) {
             count += link.has(bestRung(), reel.end() - 1) && (link.isConnected() || link.isConnecting()) ? 1 : 0;
         }
+        count = slivered ? namedCoverage(bestRung(), reel.end() - 1).holders(0) : count;
         return count < ENOUGH && !home.forCopy && !reel.isLive() && bestRung() > 0 && outlasts(home.nowUs());
+    }
+
+    /** Of the boxes of the home's own ISP that are sending to it now, and have some of these chunks. */
+    double sendingInsideBytesPerS(int rung, int number, long chunks) {
+        double sum = 0;
+        for (Link link : links) {
+            sum += link.inUse && !link.outsider && (link.offers(rung, number) & chunks) != 0 ? link.bytesPerS() : 0;
+        }
+        return sum;
+    }
+
+    /** Whether it has outsiders, and its own ISP's boxes cannot send the best rung of a run so many times over. */
+    boolean lacksInsiders(double times) {
+        boolean hasOutsiders = false;
+        double bytesPerS = 0;
+        for (Link link : links) {
+            hasOutsiders |= link.outsider;
+            boolean counts = !link.outsider
+                    && link.has(bestRung(), reel.end() - 1)
+                    && (link.isConnected() || link.isConnecting());
+            bytesPerS += counts ? link.bytesPerS() : 0;
+        }
+        return hasOutsiders
+                && !reel.isLive()
+                && outlasts(home.nowUs())
+                && bytesPerS < times * reel.bytesPerS(bestRung());
+    }
+
+    /** Whether its boxes cannot send the rung that it would like, though the run lasts long enough for another box to fetch that for it. */
+    boolean needsGoBetween() {
+        return lacksBest()
+                && !isSlivered()
+                && neededUs + (reel.end() - sequence) * reel.periodUs() - home.nowUs() > GO_BETWEEN_US
+                && namedBytesPerS(bestRung(), reel.end() - 1) < SUPPLIED_TIMES * reel.bytesPerS(bestRung());
     }
 
     boolean borrows() {
@@ -458,11 +650,42 @@ public final class Pool {
 
     /** Whether it has so few boxes that the shard should make more. */
     public boolean isThin() {
+        if (slivered) {
+            return sliversToCopy() != 0;
+        }
         int covered = ~stripe;
         for (Link link : links) {
             covered |= link.isConnected() ? link.stripe : 0;
         }
         return reel.isLive() ? covered != -1 : connected() < ENOUGH;
+    }
+
+    /** The stripes that would be lacking before long, so that an ask had better be for them too. */
+    int wearing() {
+        int wearing = 0;
+        for (int number = 0; number < Reel.STRIPES && reel.isOfParts(); number++) {
+            int mask = Reel.stripe(number) & stripe;
+            long fresh = links.stream()
+                    .filter(link -> link.isConnected() && (link.stripe & mask) != 0 && !isRenewable(link))
+                    .count();
+            wearing |= fresh < enoughRelays() ? mask : 0;
+        }
+        return wearing;
+    }
+
+    private boolean isRenewable(Link link) {
+        return reel.isOfParts() && link.wear() > HALF_WORN;
+    }
+
+    /** The set of which a viewer needs more copies within its reach. */
+    int sliversToCopy() {
+        if (!reel.suitsSlivers(0)) {
+            return holders(0, sequence, -1) < ENOUGH - 1 ? -1 : 0;
+        }
+        Coverage coverage = new Coverage(links, Link::mayAnswer, link -> link.promised(0));
+        return home.forCopy || coverage.holders(0) >= ENOUGH_CODED
+                ? 0
+                : coverage.toAdd(Sliver.COUNT + ENOUGH_CODED - 1, Scatter.arc(reel.key(), Sliver.KINDS));
     }
 
     /** The boxes that an answer need not name. */
@@ -472,6 +695,7 @@ public final class Pool {
             if (known.size() < Sizes.MAX_AVOIDED - 1
                     && !link.isLost()
                     && !(link.mayHaveMoved() && connected() == 0)
+                    && !isRenewable(link)
                     && link.lasts(Math.min(nowUs + renewUs, untilUs))) {
                 known.add(link.grant.box());
             }
@@ -491,6 +715,7 @@ public final class Pool {
         }
         links.removeIf(earlier -> earlier.grant.box() == grant.box() && !earlier.isConnected() && !earlier.inUse);
         links.add(link);
+        slivered |= link.hasSlivers();
     }
 
     @Nullable
@@ -505,6 +730,8 @@ public final class Pool {
 
     void onHave(Link link, HaveDecoder have, long from) {
         boolean wasConnected = link.isConnected();
+        int before = link.held(bestRung());
+        boolean wasProbed = link.isProbed();
         if (!link.onHave(have, from)) {
             return;
         }
@@ -516,6 +743,10 @@ public final class Pool {
                     relayed[rung].onPublished(newest, home.nowUs());
                 }
             }
+        } else {
+            slivered |= link.hasSlivers();
+            boolean grows = wasConnected ? before != link.held(bestRung()) : link.held(0) != -1 && !link.hasSlivers();
+            grewUs = grows && link.stripe != 0 ? home.nowUs() : grewUs;
         }
         if (link.stripe == 0) {
             links.remove(link);
@@ -523,7 +754,8 @@ public final class Pool {
             // Two grants on one box would count it twice.
             links.removeIf(other -> other.grant.box() == link.grant.box() && other.endUs < link.endUs && !other.inUse);
         }
-        tendUs = 0;
+        // News of parts comes dozens of times a second, and the probes have the pool looked at often enough.
+        tendUs = reel.isOfParts() && wasConnected && link.stripe != 0 && !wasProbed ? tendUs : 0;
     }
 
     void onRangeCutShort() {
@@ -557,16 +789,20 @@ public final class Pool {
 
     /** How many more boxes a relay needs, to have a parent and a spare that will last. */
     int sourcesLacked(long nowUs) {
-        int lacked = root ? 0 : ENOUGH_RELAYS;
+        int lacked = root ? 0 : reel.parents();
         for (Link link : links) {
-            lacked -= link.isConnected() && link.faults == 0 && link.lasts(nowUs + renewUs) ? 1 : 0;
+            lacked -=
+                    link.isConnected() && link.faults == 0 && link.lasts(nowUs + renewUs) && !isRenewable(link) ? 1 : 0;
         }
         return Math.max(starved && !root ? 1 : 0, lacked);
     }
 
-    /** A draw, weighted by speed, among the boxes that have some of these chunks and are worth a try. */
+    /**
+     * A draw, weighted by speed, among the boxes that have some of these pieces and are worth a try. An outsider is drawn only
+     * if no box of the home's own ISP is.
+     */
     @Nullable
-    Link choose(int rung, int number, int chunks, Rank rank, double leastBytesPerS, long nowUs) {
+    Link choose(int rung, int number, long pieces, Rank rank, double leastBytesPerS, long nowUs) {
         double farShare = home.neighbours.isLinkFull() && !reel.isCheap()
                 ? FULL_LINK_LEAST_SHARE
                 : Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE : 0;
@@ -575,15 +811,16 @@ public final class Pool {
         Link best = null;
         double bestDraw = 0;
         for (Link link : links) {
-            if ((link.offers(rung, number) & chunks) != 0
+            if ((link.offers(rung, number) & pieces) != 0
                     && link.isReady(rank, leastBytesPerS, nowUs)
                     && (farWillDo || !link.far)) {
                 double weight = link.bytesPerS()
                         * (link.bytesPerS() >= home.line.bytesPerS() ? AMPLE_WEIGHT : 1)
                         * (link.far ? FAR_WEIGHT : 1)
+                        * (link.scarce ? SCARCE_WEIGHT : 1)
                         / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
-                if (draw > bestDraw) {
+                if (best == null || (link.outsider == best.outsider ? draw > bestDraw : best.outsider)) {
                     best = link;
                     bestDraw = draw;
                 }
@@ -609,6 +846,27 @@ public final class Pool {
         }
     }
 
+    /** How long a viewer leaves a relay alone that has a new part. Its children go first, and all its viewers hear of the part at once. */
+    long holdOffUs(Link link) {
+        long mostUs = Math.min(MOST_HOLD_OFF_US, HOLD_OFF_US * link.viewers + BUSY_HOLD_OFF_US * link.busy);
+        boolean isSpared = link.wear() > WORN
+                && links.stream()
+                        .anyMatch(other -> other.isConnected() && other.stripe == link.stripe && other.wear() <= WORN);
+        return home.random().nextLong(mostUs / 3, mostUs + 1) + (isSpared ? SPARED_US : 0);
+    }
+
+    /** One that has gone, or is running out of leases, is replaced at once, however often the search has been in vain. */
+    private void countSound(long nowUs) {
+        int before = sound;
+        sound = 0;
+        for (Link link : links) {
+            sound += link.isConnected() && link.lasts(nowUs + renewUs) ? 1 : 0;
+        }
+        if (sound < before) {
+            search.onDoubt();
+        }
+    }
+
     void greetAll() {
         links.forEach(Link::update);
     }
@@ -622,7 +880,7 @@ public final class Pool {
     private void onSeen(int newest) {
         int before = edge.sequence();
         edge.onSeen(newest, home.nowUs());
-        for (int at = 0; at < links.size() && edge.sequence() > before && !home.forCopy; at++) {
+        for (int at = 0; at < links.size() && edge.sequence() > before && !home.forCopy && !reel.isOfParts(); at++) {
             if (links.get(at).newest() < before && links.get(at).ageUs() > reel.periodUs()) {
                 doubt(links.get(at));
             }
@@ -631,11 +889,13 @@ public final class Pool {
 
     /** Whether a viewer's relay has had time to catch up, and is two segments behind. */
     private boolean isStuck(Link link, long nowUs) {
+        long settledUs = 2 * reel.periodUs() * reel.partsPerSegment();
         return reel.isLive()
                 && !home.forCopy
-                && link.ageUs() > 2 * reel.periodUs()
-                && nowUs - likedUs > 2 * reel.periodUs()
-                && link.newest(home.asker.isCongested() ? 0 : bestRung()) < edge.sequence() - 2;
+                && link.ageUs() > settledUs
+                && nowUs - likedUs > settledUs
+                && link.newest(home.asker.isCongested() ? 0 : bestRung())
+                        < edge.sequence() - 1 - reel.partsPerSegment();
     }
 
     /** Behind a queue, a list may come after the boxes that it was to replace have answered. Greeting it would add to the queue. */

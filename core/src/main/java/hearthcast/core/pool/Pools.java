@@ -3,6 +3,7 @@ package hearthcast.core.pool;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.message.FeedDecoder;
 import hearthcast.protocol.message.HaveDecoder;
@@ -25,6 +26,9 @@ public final class Pools {
     /** Two boxes that fall silent this close together cast doubt on all. */
     private static final long TOGETHER_US = 2_000_000;
 
+    /** Such a rush lasts about a segment, and what was put off is then spread over a few. */
+    private static final int RUSH_S = 5;
+
     private static final long YOUNG_US = 5_000_000;
     private static final long SHAKEN_US = 30_000_000;
     private static final double PLENTIFUL = 0.7;
@@ -43,6 +47,7 @@ public final class Pools {
     private final LongSupplier ownShard;
     private final List<Pool> pools = new ArrayList<>(0);
     private long asksPaidUs = Times.LONG_AGO;
+    private long hurriedUs = Times.LONG_AGO;
     private long silentUs = Times.LONG_AGO;
     private long doubtedUs = Times.LONG_AGO;
     private long heardUs = Times.LONG_AGO;
@@ -204,7 +209,17 @@ public final class Pools {
         return asksPaidUs - (urgent ? URGENT_ASKS : 1) * ASK_EVERY_US;
     }
 
-    void onAsked() {
+    /** When it may ask for what it can do without. A crowd that starts together needs all that the shards can answer. */
+    long leisureFromUs() {
+        return forCopy
+                ? 0
+                : Math.max(
+                        mayAskUs(false),
+                        hurriedUs + (RUSH_S + Scatter.arc(link.me().id(), 3 * RUSH_S)) * 1_000_000L);
+    }
+
+    void onAsked(boolean urgent) {
+        hurriedUs = urgent ? nowUs() : hurriedUs;
         link.witness().askSent(forCopy);
         asksPaidUs = Math.clamp(asksPaidUs, nowUs(), nowUs() + URGENT_ASKS * ASK_EVERY_US) + ASK_EVERY_US;
     }

@@ -3,6 +3,7 @@ package hearthcast.core.pool;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Backoff;
@@ -13,6 +14,7 @@ import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AnswerFlagsDecoder;
 import hearthcast.protocol.message.AskEncoder;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
@@ -35,6 +37,9 @@ final class Search {
     private static final int FOR_COPY = 4;
     private static final int FOR_REPEAT = 3;
 
+    /** A run with so many holders of its best rung shows that the next title can start on it. Rationed caches seldom have more. */
+    private static final int EASILY_FOUND = 3;
+
     private static final int OTHER_REGIONS = 2;
     private static final long URGENT_US = 3_000_000;
 
@@ -56,12 +61,36 @@ final class Search {
     /** A shard counts a viewer again after this long, when it comes back for new grants. A live one is counted as it renews them. */
     private static final long COUNTED_US = Sizes.GRANT_LIFE_US * 6L / 10;
 
+    /** It looks for boxes of its own ISP until they can send its rung so many times over: in its region, and in others. */
+    private static final double INSIDE_NEAR = 6;
+
+    private static final double INSIDE_ABROAD = 1;
+
+    private enum Phase {
+        /** No ask is open: it has enough boxes, or pauses before the next ask. */
+        IDLE,
+        ASKING,
+        /** It has enough boxes, and its open ask is only for more of its own ISP. */
+        SEEKING_INSIDERS
+    }
+
+    /** What the home has been told about how easy this run was to find. */
+    private enum Verdict {
+        PENDING,
+        /** The home is told again if shelves fill up. */
+        THIN,
+        FINAL
+    }
+
     private final Pools home;
     private final Pool pool;
     private final List<Long> shards = new ArrayList<>(4);
     private List<Region> regions = List.of();
     private long[] countedUs = {};
+    private Phase phase = Phase.IDLE;
+    private Verdict verdict = Verdict.PENDING;
     private long listedShard;
+    private int listedRegion;
     private int near;
     private int place;
     private int asks;
@@ -69,7 +98,7 @@ final class Search {
     private int unanswered;
     private int shorts;
     private long askedUs = Times.LONG_AGO;
-    private long overdueUs = Times.NEVER;
+    private long overdueUs;
     private long answeredUs = Times.LONG_AGO;
 
     private long againUs;
@@ -85,14 +114,13 @@ final class Search {
     private boolean afresh;
     private boolean crowd;
     private boolean moving;
-    private boolean judged;
     private boolean congested;
     private boolean hasMore;
     private boolean named;
     private boolean heardAtHome;
     private boolean overLimit;
-    private boolean wasThin;
     private boolean wideLines;
+    private boolean hasPleaded;
 
     /** How many boxes of its own region have been named since it was judged, with its best rung on a shelf. Copies do not count. */
     private int shelved;
@@ -109,12 +137,21 @@ final class Search {
 
     boolean isBeginning() {
         boolean settling = named && home.nowUs() - answeredUs < home.neighbours.overdueUs(false);
-        return asks == 0 || (asks <= near && (overdueUs != Times.NEVER || settling));
+        return asks == 0 || (asks <= firstAsks() && (phase != Phase.IDLE || settling));
+    }
+
+    /** A first list is too short for all the slivers of a segment, so a region's only shard is asked twice. */
+    private int firstAsks() {
+        return pool.isSlivered() ? Math.max(near, 2) : near;
     }
 
     /** Whether the latest asks have had no answer at all. A single one may still be on its way. */
     boolean isUnanswered() {
         return unanswered > 0 && unanswered >= Math.min(asks, 2);
+    }
+
+    boolean hasOverdueAsk() {
+        return unanswered > 0;
     }
 
     /** Whether a shard of the home's own region has answered. Until then, other regions' boxes are only a stopgap. */
@@ -153,7 +190,7 @@ final class Search {
     void onDoubt() {
         long now = home.nowUs();
         long answerUs = home.neighbours.overdueUs(false);
-        place = overdueUs == Times.NEVER && (place >= near || pool.reel.isLive()) ? 0 : place;
+        place = phase == Phase.IDLE && (place >= near || pool.reel.isLive()) ? 0 : place;
         rounds = Math.min(rounds, 1);
         againUs = Math.clamp(againUs, now + answerUs + 1, now + 2 * answerUs);
     }
@@ -161,13 +198,14 @@ final class Search {
     /** Asks if that is due, and returns when it next has to look. */
     long tend(long nowUs) {
         if (!regions.equals(home.link.directory().topology().regions())
+                || listedRegion != home.link.region()
                 || (pool.isRelays() && home.ownShard() != 0 && home.ownShard() != listedShard)) {
             listShards();
         }
-        if (nowUs >= overdueUs) {
+        if (phase != Phase.IDLE && nowUs >= overdueUs) {
             onOverdue(nowUs);
         }
-        if (overdueUs != Times.NEVER) {
+        if (phase != Phase.IDLE) {
             return overdueUs;
         }
         if (leisureUs != Times.NEVER && pool.neededUs() - nowUs < URGENT_US) {
@@ -179,24 +217,33 @@ final class Search {
         long renewUs = answeredUs + Sizes.GRANT_LIFE_US - pool.renewUs();
         // A copy that has tried the nearest shards makes do, until it starves.
         boolean wanting = lacking != 0
-                && !(home.forCopy && !pool.isRelays() && asks > near && nowUs - answeredUs < COUNTED_US / 4);
+                && !(home.forCopy
+                        && !pool.isRelays()
+                        && asks > near + (pool.sliver() >= Sliver.COUNT ? firstAsks() : 0)
+                        && nowUs - answeredUs < COUNTED_US / 4);
         // Boxes with the lowest rung alone make a pool safe, and the other shard may have those with the best.
         wanting |= asks < near && !congested && pool.lacksBest();
+        wanting |= !hasPleaded && isCutOff();
         if (!wanting && nowUs - askedUs > HOMESICK_US && pool.borrows() && pool.lacksBest()) {
             wanting = true;
             place = 0;
         }
-        if (asks > 0
+        boolean hasEnough = asks > 0
                 && !wanting
                 && !isShort
                 && !pool.isStarved()
-                && !(nowUs >= renewUs && pool.outlasts(nowUs + pool.renewUs()))) {
+                && !(nowUs >= renewUs && pool.outlasts(nowUs + pool.renewUs()));
+        int unasked = hasEnough ? shardForInsiders() : -1;
+        long insidersUs = unasked < 0 ? Times.NEVER : home.leisureFromUs();
+        place = nowUs >= insidersUs ? unasked : place;
+        if (hasEnough && nowUs < insidersUs) {
             if (nowUs - askedUs > 10_000_000) {
                 rounds = 0;
                 place = pool.reel.isLive() || home.forCopy || place >= near ? 0 : place;
             }
             return Math.min(
-                    judged || againUs <= nowUs ? Times.NEVER : againUs, Math.max(renewUs, nowUs + pool.renewUs() / 4));
+                    Math.min(insidersUs, verdict != Verdict.PENDING || againUs <= nowUs ? Times.NEVER : againUs),
+                    Math.max(renewUs, nowUs + pool.renewUs() / 4));
         }
         boolean urgent = pool.neededUs() - nowUs < URGENT_US;
         // Shards that are behind are spared, unless the origin fails too.
@@ -223,8 +270,23 @@ final class Search {
         if (nowUs < dueUs) {
             return dueUs;
         }
+        phase = hasEnough ? Phase.SEEKING_INSIDERS : Phase.ASKING;
         ask(lacking, urgent, nowUs);
         return overdueUs;
+    }
+
+    /** The place of a shard that it has not asked yet, if the pool leans on other ISPs and shards are not behind; or -1. */
+    private int shardForInsiders() {
+        if (congested || home.asker.isCongested() || unanswered > 0 || !pool.lacksInsiders(INSIDE_NEAR)) {
+            return -1;
+        }
+        int end = pool.lacksInsiders(INSIDE_ABROAD) ? shards.size() : near;
+        for (int at = 0; at < end; at++) {
+            if (countedUs[at] == Times.LONG_AGO && !isPassedOver(at)) {
+                return at;
+            }
+        }
+        return -1;
     }
 
     void abandon() {
@@ -236,32 +298,46 @@ final class Search {
 
     /** Tells the home, once, whether this run was easy to find. */
     private void judge(int lacking, long nowUs) {
-        if (!judged && !isNew()) {
+        if (verdict == Verdict.PENDING && !isNew()) {
             boolean enough = pool.holders(pool.bestRung(), pool.reel.end() - 1, -1)
-                    >= Pool.ENOUGH / (congested && hasMore ? 2 : 1);
+                    >= (congested && hasMore ? Pool.ENOUGH / 2 : EASILY_FOUND);
             // A region's only shard gets a second chance too, if it has more boxes.
             boolean tried = asks >= Math.max(near, hasMore ? 2 : 1);
             // A shard that is behind shortens its lists, so the verdict waits for a later one.
-            judged = enough || (!congested && (tried || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
+            boolean judged =
+                    enough || (!congested && (tried || (lacking == 0 && !pool.lacksBest())) && nowUs >= againUs);
+            verdict = judged ? Verdict.FINAL : Verdict.PENDING;
             if (judged && !pool.reel.isLive() && pool.reel.top() > 0) {
                 home.onFirstList(enough);
-                wasThin = !enough;
+                verdict = enough ? Verdict.FINAL : Verdict.THIN;
                 shelved = 0;
             }
-        } else if (wasThin
+        } else if (verdict == Verdict.THIN
                 && shelved >= Pool.ENOUGH
                 && pool.holders(pool.bestRung(), pool.reel.end() - 1, -1) >= Pool.ENOUGH) {
-            wasThin = false;
+            verdict = Verdict.FINAL;
             home.onRefilled();
         }
     }
 
+    /** Whether both shards have answered, and their boxes cannot send the rung that the viewer would like. */
+    private boolean isCutOff() {
+        return asks >= near && !congested && pool.needsGoBetween();
+    }
+
     private void ask(int lacking, boolean urgent, long nowUs) {
+        place = place >= near && !hasPleaded && isCutOff() ? 0 : place;
         for (int left = shards.size(); left > 0 && isPassedOver(place); left--) {
             place = (place + 1) % shards.size();
         }
         boolean live = pool.reel.isLive();
-        int chunks = live && lacking != 0 ? lacking : pool.stripe;
+        int chunks = (live || pool.isSlivered()) && lacking != 0 ? lacking | pool.wearing() : pool.stripe;
+        // A sliver that no box has is worked out from eight others, which is how parity first comes to be.
+        if (pool.sliver() >= 0) {
+            chunks = pool.isStarved() || (pool.sliver() >= Sliver.COUNT && asks >= near) ? -1 : 1 << pool.sliver();
+        }
+        boolean thin = asks >= firstAsks() && pool.isThin();
+        chunks = thin && pool.isSlivered() ? pool.sliversToCopy() : chunks;
         int count = count(lacking != 0);
         long segment = pool.reel.name(pool.bestRung(), pool.sequence());
         AskEncoder ask = home.asker
@@ -270,16 +346,25 @@ final class Search {
                 .count((short) count)
                 .connected((short) Math.min(Byte.MAX_VALUE, pool.connected()))
                 .neededUs(Math.clamp(pool.neededUs() - nowUs, 0, Integer.MAX_VALUE))
-                .lineBytesPerS((float) home.line.bytesPerS());
+                .lineBytesPerS((float) home.line.bytesPerS())
+                .outsiders(
+                        phase == Phase.SEEKING_INSIDERS
+                                ? Outsiders.UNWANTED
+                                : isShort && !afresh ? Outsiders.NEEDED : Outsiders.SPARES);
         boolean fresh = nowUs - countedUs[place] >= (live ? Sizes.GRANT_LIFE_US - pool.renewUs() : COUNTED_US);
         countedUs[place] = fresh ? nowUs : countedUs[place];
+        boolean pleads = !hasPleaded && isCutOff();
+        hasPleaded |= pleads;
+        boolean hasLowest = !live
+                && (pool.isSlivered() ? pool.holders(0, pool.sequence(), -1) : pool.connected()) >= Pool.ENOUGH
+                && nowUs - lowShortUs > 2 * URGENT_US;
         ask.flags()
                 .urgent(urgent)
                 .forCopy(home.forCopy)
                 .fresh(fresh)
                 .first(shards.subList(0, place).stream().allMatch(home.asker::isSuspect))
-                .thin(asks >= near && pool.isThin())
-                .upper(!live && pool.connected() >= Pool.ENOUGH && nowUs - lowShortUs > 2 * URGENT_US)
+                .thin(pleads || thin)
+                .upper(pleads || hasLowest)
                 .modest(asks == 0 && !urgent && count == LIST && home.isPlentiful())
                 .crowd(crowd);
         List<Long> avoid = pool.known(nowUs);
@@ -288,7 +373,7 @@ final class Search {
                 Sizes.MAX_GRANTS,
                 live ? count * Math.max(1, Integer.bitCount(chunks) * Reel.STRIPES / Chunks.COUNT) : count);
         home.asker.send(shards.get(place), ask, segment, grants, avoid, this::onAnswer);
-        home.onAsked();
+        home.onAsked(urgent);
         undecidedUs = home.forCopy ? Times.NEVER : Math.min(undecidedUs, nowUs);
         askedUs = nowUs;
         leisureUs = Times.NEVER;
@@ -323,6 +408,8 @@ final class Search {
             return 0;
         } else if (pool.isRelays()) {
             return pool.sourcesLacked(home.nowUs());
+        } else if (pool.isSlivered() && unanswered < 2) {
+            return Sizes.MAX_GRANTS;
         } else if (home.jam.delays(home.nowUs())) {
             return Jam.BOXES;
         } else if (home.forCopy) {
@@ -336,6 +423,13 @@ final class Search {
         return isShort || home.isBlind() || home.isScarce() ? LONG_LIST : LIST;
     }
 
+    /** Returns the phase that has ended. */
+    private Phase endAsk() {
+        Phase ended = phase;
+        phase = Phase.IDLE;
+        return ended;
+    }
+
     /** A channel's second shard has no relays, so one lost datagram is no reason to go there. */
     private void onOverdue(long nowUs) {
         home.count(HomeCounter.ASKS_OVERDUE);
@@ -345,8 +439,10 @@ final class Search {
             home.origins.onUnanswered();
         }
         congested = true;
-        overdueUs = Times.NEVER;
-        if (unanswered > (pool.isRelays() ? INSISTENT_ASKS : 1) || !pool.reel.isLive() || crowd) {
+        if (endAsk() == Phase.SEEKING_INSIDERS) {
+            place = 0;
+            unanswered = 0;
+        } else if (unanswered > (pool.isRelays() ? INSISTENT_ASKS : 1) || !pool.reel.isLive() || crowd) {
             if (unanswered > near || (unanswered > 1 && pool.reel.isLive())) {
                 home.asker.suspect(shards.get(place));
             }
@@ -400,16 +496,23 @@ final class Search {
         if (flags.crowd() && !crowd) {
             crowd = true;
             asks = 0;
-            overdueUs = Times.NEVER;
+            endAsk();
             listShards();
-        } else if (overdueUs != Times.NEVER && (shard == shards.get(place) || granted > 0)) {
-            overdueUs = Times.NEVER;
+        } else if (phase != Phase.IDLE && (shard == shards.get(place) || granted > 0)) {
+            Phase ended = endAsk();
             isShort &= granted == 0;
             pause(granted > 0, home.asker.isAbroad(shard), now);
-            if (!heardAtHome && granted > 0) {
+            if (ended == Phase.SEEKING_INSIDERS) {
+                // It only looked for insiders, which must not hold up an ask that it needs.
+                place = 0;
+                againUs = now;
+            } else if (!heardAtHome && granted > 0) {
                 place = 0;
                 againUs = Math.max(againUs, now + Backoff.spread(URGENT_US, home.random()));
-            } else if (!flags.more() || home.forCopy || (asks < near && pool.lacksBest())) {
+            } else if (!flags.more()
+                    || home.forCopy
+                    || (asks < near && pool.lacksBest())
+                    || (place + 1 < near && pool.isSlivered())) {
                 moveOn(Math.max(now, againUs));
             }
         }
@@ -455,11 +558,11 @@ final class Search {
                 urgent ? pool.connected() * 30_000L : Backoff.spread(Math.min(2_000_000, leftUs / 16), home.random());
         // However many of these answer, they will be too few, so the region's other shard need not wait for that.
         boolean goesOn = urgent
-                && asks < near
+                && asks < firstAsks()
                 && !congested
                 && !home.forCopy
                 && !pool.reel.isLive()
-                && pool.named() < Pool.ENOUGH;
+                && pool.hasNamedFew();
         againUs = goesOn ? nowUs : nowUs + settleUs + calmUs;
         leisureUs = urgent || far || asks >= near ? Times.NEVER : nowUs + settleUs;
     }
@@ -474,7 +577,9 @@ final class Search {
             long mostUs =
                     desperate ? 2_000_000 : home.forCopy || pool.connected() >= Pool.ENOUGH ? 16_000_000 : 6_000_000;
             long pauseUs = Math.min(mostUs, (desperate ? 250_000L : 1_000_000L) << Math.min(6, rounds++));
-            againUs = fromUs + (insists && isNew() ? 0 : Backoff.spread(pauseUs, home.random()));
+            // Only now can it tell which slivers it needs copies of.
+            boolean knowsMore = pool.isSlivered() && asks == firstAsks() && !home.forCopy && pool.isThin();
+            againUs = fromUs + ((insists && isNew()) || knowsMore ? 0 : Backoff.spread(pauseUs, home.random()));
         }
     }
 
@@ -493,6 +598,7 @@ final class Search {
         // Only its own shard knows a relay's level.
         near = pool.isRelays() ? Math.min(1, shards.size()) : shards.size();
         listedShard = home.ownShard();
+        listedRegion = link.region();
         regions = link.directory().topology().regions();
         int others = link.ownRegion().inboundBytesPerS() == 0 || pool.isRelays() ? 0 : regions.size() - 1;
         int start = others == 0 ? 0 : home.random().nextInt(others);

@@ -25,6 +25,9 @@ public final class Subscription {
     /** A push is given up if it is under so many times the stripe's rate, and another box is so many times as fast. */
     private static final double SLOW_TIMES = 3;
 
+    /** A starving copy of a run gathers many boxes. It pulls from those beyond so many, since each parent costs a list a second. */
+    private static final int MOST_FOR_RUN = 3;
+
     private final Pools home;
     private final Pool pool;
     private final List<Parent> parents = new ArrayList<>(2);
@@ -97,7 +100,8 @@ public final class Subscription {
     /** A subscription moves to a box's newer grant between two pushes. */
     private void adopt(Link link) {
         Parent known = find(link);
-        if (known == null || (known.link.endUs < link.endUs && !known.link.inUse)) {
+        boolean hasPlace = pool.reel.isLive() || parents.size() < MOST_FOR_RUN;
+        if (known == null ? hasPlace : (known.link.endUs < link.endUs && !known.link.inUse)) {
             parents.remove(known);
             parents.add(new Parent(link));
         }
@@ -112,14 +116,16 @@ public final class Subscription {
         return null;
     }
 
-    /** Whether only a box that does not push has it, such as one before 0.5.0. */
+    /** Whether only a box that does not push has it, such as one before 0.7.0, or for a run any that it has left. */
     private boolean isOnlyElsewhere(Download download) {
         for (Parent parent : parents) {
             if (parent.link.has(download.rung, download.sequence)) {
                 return false;
             }
         }
-        return parents.isEmpty() || pool.isOfferedByDeaf(download.rung, download.sequence);
+        return parents.isEmpty()
+                || (!pool.reel.isLive() && download.holders() > 0)
+                || pool.isOfferedByDeaf(download.rung, download.sequence);
     }
 
     private void review(Parent parent, List<? extends Download> downloads, long nowUs) {

@@ -26,7 +26,7 @@ final class WaitingList {
     }
 
     void join(Link link, Download download, long nowUs) {
-        int chunks = link.offers(download.rung, download.sequence);
+        int chunks = (int) link.offers(download.rung, download.sequence);
         long taken = places.stream()
                 .filter(place -> place.download.equals(download)
                         && (place.link.offers(download.rung, download.sequence) & chunks) != 0)

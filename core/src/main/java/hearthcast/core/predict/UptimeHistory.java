@@ -86,6 +86,16 @@ public final class UptimeHistory {
         return new Outlook((float) uptimeS, (float) perDay, (float) (seen / expected));
     }
 
+    /** The share of its days on which the box has been away in the hour from this time of day. A short history errs towards none. */
+    public double awayShare(long wallS) {
+        double mostS = 0;
+        for (float seconds : onlineS) {
+            mostS = Math.max(mostS, seconds);
+        }
+        int bin = Math.floorMod(wallS, DAY_S) / BIN_S;
+        return (mostS - (onlineS[bin] + onlineS[(bin + 1) % BINS]) / 2.0) / (mostS + BIN_S);
+    }
+
     public byte[] toBytes() {
         ByteBuffer out = ByteBuffer.allocate(BYTES).put(VERSION).putLong(sinceS).putLong(aliveS);
         out.asFloatBuffer().put(onlineS).put(absences).put(blips);

@@ -3,6 +3,7 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.Holdings;
 import hearthcast.core.pool.AnswerLayout;
+import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.auth.Grant;
@@ -15,6 +16,7 @@ import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.auth.Worth;
 import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.NoticeEncoder;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.WithdrawEncoder;
 import hearthcast.protocol.transfer.Chunks;
@@ -72,7 +74,8 @@ final class Answers implements Holdings.Issuer {
      */
     void grant(Question ask, Shortlist list, Reel reel, int rung, long account, int most) {
         segment = reel.name(rung, reel.first());
-        long left = Math.max(1L, reel.end() - ask.sequence());
+        // A home that asks for a channel's edge names the last number of all.
+        long left = reel.isLive() ? Run.MAX_LEASES : Math.max(1L, reel.end() - ask.sequence());
         int leases = (int) Math.min(Run.MAX_LEASES, LEASES_PER_SEGMENT * left + SPARE_LEASES);
         for (granted = 0; granted < list.size(); granted++) {
             Member box = list.box(granted);
@@ -88,7 +91,15 @@ final class Answers implements Holdings.Issuer {
             long mint = mac.mintRun(box.id, box.term, number, ask.home, worth, leases, ask.forCopy);
             long startByUs = ask.nowUs + box.clockLeadUs + Sizes.GRANT_START_US;
             Grant grant = new Grant(
-                    box.id, box.term, number, ask.home, ask.epoch, segment, startByUs, Sizes.GRANT_LIFE_US, mint);
+                    box.id,
+                    box.term,
+                    number,
+                    ask.home,
+                    ask.epoch,
+                    segment,
+                    startByUs,
+                    Sizes.GRANT_LIFE_US + ask.ispTag,
+                    mint);
             // Under an epoch that has just been retired the grant is worthless, and the box must not be told a key's
             // MAC.
             boolean keyed = mac.useHomeKey(link.keyring(), box.epoch, box.id);
@@ -110,7 +121,7 @@ final class Answers implements Holdings.Issuer {
         link.begin(answer)
                 .number(ask.number)
                 .segment(segment)
-                .lifeUs(Sizes.GRANT_LIFE_US)
+                .lifeUs(Sizes.GRANT_LIFE_US + ask.ispTag)
                 .flags()
                 .clear();
         return answer;
@@ -132,9 +143,15 @@ final class Answers implements Holdings.Issuer {
             Member box = list.box(at);
             Key wrapped = holder.wrap(keys[at], grant.term(), grant.number(), grant.mint());
             fields.next().box(box.id).term(grant.term()).number(grant.number()).startByUs(grant.startByUs());
+            boolean isScarce =
+                    list.shelved(at) >= Sizes.SHELVED_SLIVER && !Punching.filtersPorts(box.candidates.router);
             fields.mint(grant.mint()).key0(wrapped.k0()).key1(wrapped.k1());
             fields.kilobytesPerS((int) Math.min(Character.MAX_VALUE - 1, EXPECTED_SHARE * box.bytesPerS / 1e3));
-            fields.shelved((short) list.shelved(at)).open((short) (needsPunch(box, ask) ? 0 : 1));
+            boolean isOutsider = ask.outsiders != Outsiders.EQUALS && !box.candidates.sharesIspWith(ask.candidates);
+            fields.shelved((short) list.shelved(at));
+            fields.open((short) ((needsPunch(box, ask) ? 0 : Fields.NEEDS_NO_PUNCH)
+                    | (isOutsider ? Fields.OUTSIDER : 0)
+                    | (isScarce ? Fields.SCARCE : 0)));
             box.candidates.introduce(ask.candidates, fields.address(), fields.alternate());
         }
         granted = 0;

@@ -1,5 +1,7 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.isp.IspTable;
+import hearthcast.core.isp.Locality;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.message.CandidatesDecoder;
@@ -17,6 +19,7 @@ final class Candidates {
 
     long address;
     Router router = Router.PORT_RESTRICTED;
+    Locality locality = Locality.UNLISTED;
     private long lan;
     private long ipv6High;
     private long ipv6Low;
@@ -24,6 +27,7 @@ final class Candidates {
     private char peerPort;
     private char routerTag;
     private boolean hairpins;
+    private boolean ipv6Barred;
 
     static Router routerOf(int kind) {
         return Router.get((short) (kind & (HAS_IPV6 - 1)));
@@ -60,6 +64,32 @@ final class Candidates {
         }
     }
 
+    /**
+     * Places the home by where its datagrams come from. The IPv6 address that it claims is only its word, but bytes would flow
+     * from there. So if that has a mark which this placing would not keep, the address is not used.
+     */
+    void place(IspTable table) {
+        locality = table.place(address);
+        Locality claimed = table.hasMarks() && ipv6High != 0 ? table.placeIpv6(ipv6High, ipv6Low) : locality;
+        ipv6Barred = (locality.lends() && !claimed.lends())
+                || (!claimed.crosses() && (locality.crosses() || !claimed.isp().equals(locality.isp())));
+    }
+
+    boolean sharesIspWith(Candidates other) {
+        return locality.isp().equals(other.locality.isp());
+    }
+
+    /** Whether the operator's table lets bytes pass between the two. */
+    boolean mayExchangeWith(Candidates other) {
+        return (locality.crosses() && other.locality.crosses()) || sharesIspWith(other);
+    }
+
+    /** For a home that is only planned for. */
+    void assume(Router kind, boolean hasIpv6) {
+        router = kind;
+        ipv6Low = hasIpv6 ? 1 : 0;
+    }
+
     /** 0 unless it is the sender's own, or in a private range (RFC 1918, RFC 6598). */
     private static long lan(EndpointDecoder claimed, long sender) {
         if ((claimed.high() & ~Punching.HAIRPINS) != 0 || claimed.low() >>> Integer.SIZE != 0xffff) {
@@ -73,7 +103,7 @@ final class Candidates {
 
     /** The router's kind, and whether the home has IPv6. */
     int kind() {
-        return router.value() | (ipv6High != 0 || ipv6Low != 0 ? HAS_IPV6 : 0);
+        return router.value() | ((ipv6High != 0 || ipv6Low != 0) && !ipv6Barred ? HAS_IPV6 : 0);
     }
 
     boolean sharesRouterWith(Candidates other) {
@@ -108,6 +138,9 @@ final class Candidates {
 
     /** Neighbours behind one NAT punch like strangers, if either has seen it turn a datagram round. */
     boolean canConnectTo(Candidates other) {
+        if (!mayExchangeWith(other)) {
+            return false;
+        }
         return hasIpv6(kind() & other.kind())
                 || sharesRouterWith(other)
                 || (Punching.works(router, other.router) && (hairpins || other.hairpins || !sharesNatWith(other)));

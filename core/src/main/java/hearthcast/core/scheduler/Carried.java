@@ -5,6 +5,8 @@ import java.util.List;
 
 /** A run that a box has copied, or a stripe that it relays, as it was ordered or as the box last said. */
 final class Carried {
+    static final int UNPLACED = -1;
+
     final Member box;
 
     /** The box's, so that a draw need not read its record. */
@@ -20,6 +22,9 @@ final class Carried {
     boolean root;
     boolean gone;
     long confirmedUs;
+
+    /** Of a hand of a run: for how many more children it has a place. */
+    int places = UNPLACED;
 
     /** The rest is a relay's. Its level is 0 for a root. */
     final int level;

@@ -1,7 +1,10 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.protocol.Counters;
+import hearthcast.protocol.Times;
 import hearthcast.protocol.message.Router;
+import java.util.Comparator;
+import java.util.List;
 
 /** What the shard's usable boxes add up to, counted afresh about every two seconds. */
 final class Census {
@@ -16,6 +19,14 @@ final class Census {
     /** Boxes that have been silent for this long are no longer waited for, and what they held is copied again. */
     private static final long AWAITED_US = 120_000_000;
 
+    /** Homes before 0.7.0 hold up slivers while they are over this share of the boxes, or of about so many of the latest asks. */
+    private static final double ODD_SHARE = 0.02;
+
+    private static final int ASKS = 1_000;
+
+    /** One such home holds up parity for this long, since it could not play such a title at all. Viewing has a weekly round. */
+    private static final long OLD_HOME_US = 7 * 86_400_000_000L;
+
     private static final class Sums {
         final int[] byRouter = new int[Candidates.KINDS / 2];
         int known;
@@ -27,13 +38,21 @@ final class Census {
         double bytesPerS;
 
         double cacheBytes;
+        double usedBytes;
+        double advertisedBytesPerS;
+        int old;
     }
 
     private final Roster roster;
     private final Counters<ShardCounter> counters;
     private Sums latest = new Sums();
     private Sums counting = new Sums();
+    private List<Isp> isps = List.of();
+    private List<Isp> walled = List.of();
     private double load;
+    private double oldAskShare;
+    private int asks;
+    private long oldHomeUs = Times.LONG_AGO;
     private int cursor;
     private int settledBoxes;
     private long grewUs;
@@ -71,6 +90,31 @@ final class Census {
         return latest.bytesPerS;
     }
 
+    double meanAdvertisedBytesPerS() {
+        return latest.advertisedBytesPerS / Math.max(1, latest.boxes);
+    }
+
+    void onAsk(Question ask) {
+        asks = Math.min(asks + 1, ASKS);
+        oldAskShare += ((ask.takesSlivers ? 0 : 1) - oldAskShare) / asks;
+        oldHomeUs = ask.takesSlivers ? oldHomeUs : ask.nowUs;
+    }
+
+    /** Whether all but the odd box can hold shelves that are cut, and all but the odd viewer can play from them. */
+    boolean takesCuts() {
+        return latest.old <= ODD_SHARE * latest.boxes && oldAskShare <= ODD_SHARE;
+    }
+
+    /** Whether it has lately heard a home that would reject a title with parity. */
+    boolean hasOldHomes() {
+        return nowUs - oldHomeUs < OLD_HOME_US;
+    }
+
+    /** Whether the boxes have next to nothing on their shelves. */
+    boolean isBare() {
+        return latest.usedBytes < latest.cacheBytes / 20;
+    }
+
     /** How many boxes are taking a copy. */
     int filling() {
         return latest.filling;
@@ -90,7 +134,7 @@ final class Census {
                 left > 0 && cursor < roster.size();
                 left--) {
             Member box = roster.at(cursor++);
-            counting.known += box == null || box.left || nowUs - box.heardUs > AWAITED_US ? 0 : 1;
+            counting.known += box == null || box.left || box.isp == null || nowUs - box.heardUs > AWAITED_US ? 0 : 1;
             if (box != null && roster.isUsable(box, nowUs)) {
                 count(box);
             }
@@ -99,6 +143,7 @@ final class Census {
             latest = counting;
             counting = new Sums();
             cursor = 0;
+            rankIsps();
             if (latest.boxes > settledBoxes * 1.1) {
                 grewUs = nowUs;
                 settledBoxes = latest.boxes;
@@ -114,6 +159,30 @@ final class Census {
         }
     }
 
+    /** Those with the most room first. */
+    List<Isp> isps() {
+        return isps;
+    }
+
+    /** Of the shard's boxes, and so presumably of its viewers. */
+    double share(Isp isp) {
+        return (double) isp.boxes / Math.max(1, latest.boxes);
+    }
+
+    List<Isp> walledIsps() {
+        return walled;
+    }
+
+    private void rankIsps() {
+        for (Isp isp : roster.isps()) {
+            isp.endCensus(latest.slots, latest.busySlots);
+        }
+        isps = roster.isps().stream()
+                .sorted(Comparator.comparingDouble(isp -> -isp.cacheBytes))
+                .toList();
+        walled = isps.stream().filter(isp -> isp.isWalled).toList();
+    }
+
     /** One wild claim must not skew the sums, so a box counts for at most a few times the mean. */
     private void count(Member box) {
         double most = latest.boxes == 0 ? Double.MAX_VALUE : 8.0 / latest.boxes;
@@ -121,6 +190,10 @@ final class Census {
         int kind = Roster.kind(roster.mark(box.index));
         Router router = Candidates.routerOf(kind);
         counting.boxes++;
+        counting.old += box.takesCuts ? 0 : 1;
+        oldHomeUs = box.takesCuts ? oldHomeUs : nowUs;
+        counting.advertisedBytesPerS +=
+                Math.min(box.advertisedBytesPerS, most * Math.max(1, latest.advertisedBytesPerS));
         counting.filling += box.fillingUntilUs > nowUs ? 1 : 0;
         counting.byRouter[router.value()]++;
         counting.reachable += router != Router.SYMMETRIC || Candidates.hasIpv6(kind) ? 1 : 0;
@@ -128,6 +201,11 @@ final class Census {
         counting.busySlots += box.slots * box.load;
         counting.bytesPerS += bytesPerS;
 
-        counting.cacheBytes += Math.clamp((double) box.cacheBytes, 0, most * Math.max(1, latest.cacheBytes));
+        double cacheBytes = Math.clamp((double) box.cacheBytes, 0, most * Math.max(1, latest.cacheBytes));
+        counting.cacheBytes += cacheBytes;
+        counting.usedBytes += Math.clamp((double) box.usedBytes, 0, cacheBytes);
+        if (box.isp != null) {
+            box.isp.count(box, cacheBytes);
+        }
     }
 }

@@ -15,6 +15,9 @@ final class Channels {
     /** A channel's anchor sends further viewers to their own shards once it needs this share of its boxes' uplink. */
     private static final double ANCHOR_SHARE = 0.35;
 
+    /** Only the fastest boxes relay parts well, and an outage must find some of those unused. */
+    private static final double PART_ANCHOR_SHARE = 0.02;
+
     private static final int ANCHOR_VIEWERS = 2_000;
 
     /** Relays stand by for this share of an announced audience. The rest are enlisted faster than it can come. */
@@ -28,6 +31,9 @@ final class Channels {
 
     /** Viewers that start further behind the edge than this are left to the origin. */
     private static final int MOST_BEHIND = 16;
+    /** Over the supply, about twice the grants that a relay is planned for. If all that a home can reach have more, it gets another.
+     * That is for parts only: with whole segments it made a dense crowd refuse. */
+    private static final int CROWDED_GRANTS = 130;
 
     /** Roots need no word of a rung that follows another this closely, since their first retry finds it. */
     private static final long TOGETHER_US = 50_000;
@@ -64,9 +70,9 @@ final class Channels {
 
     /** Whether this viewer should go to its own shard. */
     boolean isCrowded(Question ask, Reel reel) {
-        Crowd crowd = crowds.find(reel);
+        Crowd crowd = crowds.find(reel, ask.wall);
         return crowd != null
-                && !(ask.crowd || ask.forCopy || ask.connected > 0 || !ask.first)
+                && ask.mayBeSentHome()
                 && (crowd.isSpread || outgrowsAnchor(crowd.viewers(ask.nowUs), reel, reel.rung(ask.segment)));
     }
 
@@ -78,7 +84,7 @@ final class Channels {
     boolean name(Question ask, Reel reel, int count, boolean isLocal, Shortlist list) {
         long now = ask.nowUs;
         int rung = reel.rung(ask.segment);
-        Crowd crowd = crowds.of(reel, now);
+        Crowd crowd = crowds.of(reel, ask.wall, now);
         LiveEdges.Edge edge = edges.of(ask.segment);
         recount(crowd, now);
         boolean isFirst = ask.first || ask.isAnchorDrained;
@@ -100,12 +106,14 @@ final class Channels {
                 enlister.grow(crowd, ask, stripe, rung, now);
             }
             if ((ask.chunks & stripe) != 0) {
-                list.beginDraw(count);
-                list.sample(crowd.carriers(stripe).all, 0);
-                int drawn = list.endDraw();
+                int drawn = draw(ask, crowd, stripe, count, mayOrder, list);
                 // Some routers can reach few boxes, and need one enlisted for them.
                 boolean needsOwn = drawn < Math.min(Enlister.LEAST_RELAYS, count)
                         && ask.connected < 2 * Enlister.LEAST_RELAYS * stripes.size();
+                needsOwn |= drawn > 0
+                        && reel.isOfParts()
+                        && stripe != -1
+                        && fewestGrants(list, drawn) * Enlister.supply(reel) > CROWDED_GRANTS;
                 Member box = mayOrder && needsOwn ? enlister.add(crowd, ask, stripe, rung, Tree.LEVELS, now) : null;
                 if (box != null) {
                     list.add(box, stripe);
@@ -116,9 +124,18 @@ final class Channels {
         return more;
     }
 
+    /** Among the last so many of the list. */
+    private static int fewestGrants(Shortlist list, int count) {
+        int fewest = Integer.MAX_VALUE;
+        for (int at = list.size() - count; at < list.size(); at++) {
+            fewest = Math.min(fewest, list.box(at).grants);
+        }
+        return fewest;
+    }
+
     /** Whether its viewers should leave the upper rungs at origins to roots. */
     boolean isThronged(Question ask, Reel reel) {
-        Crowd crowd = crowds.find(reel);
+        Crowd crowd = crowds.find(reel, ask.wall);
         return crowd != null && enlister.outgrowsOrigins(crowd, reel.rung(ask.segment), ask.nowUs);
     }
 
@@ -133,17 +150,11 @@ final class Channels {
                 && reel.top() > 0
                 && directory.topology().peerUpload()
                 && isAnchor(reel, region, place);
-        Crowd crowd = begins ? crowds.of(reel, nowUs) : crowds.find(reel);
-        if (crowd == null) {
-            return;
+        for (Isp wall : census.walledIsps()) {
+            announce(crowds.find(reel, wall), segment, edge, nowUs);
         }
-        boolean isFirstRung = edge.sequence > crowd.newest;
-        crowd.newest = Math.max(crowd.newest, edge.sequence);
-        if (isFirstRung || nowUs - crowd.newsUs > TOGETHER_US) {
-            crowd.newsUs = nowUs;
-            orders.announce(crowd, segment);
-        }
-        if (begins && isFirstRung) {
+        Crowd crowd = begins ? crowds.of(reel, null, nowUs) : crowds.find(reel, null);
+        if (crowd != null && announce(crowd, segment, edge, nowUs) && begins) {
             crowd.behind = Math.max(crowd.behind, edge.sequence);
             enlister.stripes(crowd).forEach(stripe -> enlister.grow(crowd, null, stripe, reel.top(), nowUs));
         }
@@ -175,6 +186,35 @@ final class Channels {
         }
     }
 
+    /** Returns whether no other rung had reached this number. */
+    private boolean announce(@Nullable Crowd crowd, long segment, LiveEdges.Edge edge, long nowUs) {
+        if (crowd == null) {
+            return false;
+        }
+        boolean isFirstRung = edge.sequence > crowd.newest;
+        crowd.newest = Math.max(crowd.newest, edge.sequence);
+        if (isFirstRung || nowUs - crowd.newsUs > TOGETHER_US) {
+            crowd.newsUs = nowUs;
+            orders.announce(crowd, segment);
+        }
+        return isFirstRung;
+    }
+
+    /** Draws a stripe's relays, and returns how many. If it may, it first enlists one for an ISP that has too few. */
+    private int draw(Question ask, Crowd crowd, int stripe, int count, boolean mayOrder, Shortlist list) {
+        list.beginDraw(count);
+        list.sample(crowd.carriers(stripe).all, 0);
+        Isp isp = mayOrder ? list.ispAmongOthers() : null;
+        if (isp != null
+                && list.insiders() < Math.min(count, enlister.leastInsiders(crowd, isp, ask.nowUs))
+                && enlister.add(crowd, ask, stripe, crowd.reel.rung(ask.segment), Tree.LEVELS, ask.nowUs) != null) {
+            list.beginAgain();
+            list.sample(crowd.carriers(stripe).all, 0);
+        }
+        list.spareOutsiders(Enlister.LEAST_RELAYS);
+        return list.endDraw();
+    }
+
     private void tend(Crowd crowd, long nowUs) {
         recount(crowd, nowUs);
         enlister.dismissLeftOver(crowd, nowUs);
@@ -193,18 +233,19 @@ final class Channels {
         if (stripe == 0 || parents.name(ask, crowd.tree(stripe), child, list)) {
             return true;
         }
+        int found = Math.max(0, crowd.reel.parents() - ask.count) + list.size();
+        if (found >= 2 && crowd.reel.isOfParts()) {
+            return false;
+        }
         // A spare is not worth another root.
-        boolean lacksOnlySpare = ask.count < 2 || list.size() > 0;
+        boolean lacksOnlySpare = found > 0;
         Member box =
                 child == null || (child.level == 1 && lacksOnlySpare) || !crowd.mayBeWatched(ask.nowUs) || child.retired
                         ? null
                         : enlister.add(crowd, ask, stripe, rung, child.level, ask.nowUs);
         if (box != null) {
             list.add(box, stripe);
-        } else if (child != null
-                && ask.count >= 2
-                && list.size() == 0
-                && crowd.tree(stripe).roots() > 0) {
+        } else if (child != null && found == 0 && crowd.tree(stripe).roots() > 0) {
             // Its own guests would starve with it.
             orders.dismiss(child, ask.nowUs);
         }
@@ -235,7 +276,12 @@ final class Channels {
             double viewers = isSpread ? here : isAnchor(reel, region, place) ? inRegion : 0;
             // A lone track may never get a segment.
             if (viewers >= LEAST_EXPECTED && (reel.top() > 0 || edges.of(reel.key()) != null)) {
-                crowds.of(reel, nowUs).expect(STANDING_SHARE * viewers, isSpread);
+                double unwalled = 1;
+                for (Isp wall : census.walledIsps()) {
+                    crowds.of(reel, wall, nowUs).expect(STANDING_SHARE * viewers * census.share(wall), isSpread);
+                    unwalled -= census.share(wall);
+                }
+                crowds.of(reel, null, nowUs).expect(STANDING_SHARE * viewers * Math.max(0, unwalled), isSpread);
             }
         }
     }
@@ -243,7 +289,8 @@ final class Channels {
     private boolean outgrowsAnchor(double viewers, Reel reel, int rung) {
         return viewers > ANCHOR_VIEWERS
                 || (viewers > 8 * Enlister.LEAST_RELAYS
-                        && Enlister.SUPPLY * viewers * reel.bytesPerS(rung) > ANCHOR_SHARE * census.bytesPerS());
+                        && Enlister.supply(reel) * viewers * reel.bytesPerS(rung)
+                                > (reel.isOfParts() ? PART_ANCHOR_SHARE : ANCHOR_SHARE) * census.bytesPerS());
     }
 
     private static boolean isAnchor(Reel reel, Region region, int place) {

@@ -1,12 +1,16 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Hand;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Sizes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +40,7 @@ final class Crowd {
 
     private static final double FULL_RELAY_USE = 0.4;
 
-    /** The boxes that carry one stripe, and what the usable ones add up to. */
+    /** The boxes that carry one stripe or hand, and what the usable ones add up to. */
     static final class Carriers {
         final List<Carried> all = new ArrayList<>(0);
 
@@ -51,14 +55,29 @@ final class Crowd {
         int upperRoots;
         double bytesPerS;
         double upperBytesPerS;
+
+        /** Of a hand: the copies that may ask an origin, and those with a place for a child, the oldest first. */
+        final List<Carried> leaders = new ArrayList<>(0);
+
+        final Deque<Carried> vacant = new ArrayDeque<>(0);
+
+        double bytesPerS(int rung) {
+            return rung > 0 ? upperBytesPerS : bytesPerS;
+        }
     }
 
     final Reel reel;
+
+    /** The walled ISP that it belongs to, or null for the crowd that all others share. */
+    final @Nullable Isp wall;
 
     /** Of a channel: the relays that fetch from the origin. Some may have gone. */
     final List<Carried> roots;
 
     final List<Tree> trees;
+
+    /** Whether a box has ever copied a sliver of the run. */
+    boolean hasSlivers;
 
     /** How far behind a channel's edge its viewers start. */
     int behind;
@@ -67,6 +86,9 @@ final class Crowd {
     double standing;
 
     boolean isSpread;
+
+    /** Of a run: what its shelves can send of the rung that was last asked for. */
+    double shelvedBytesPerS;
 
     /** Whether a channel was striped when it was last tended, and since when that has been settled. */
     boolean wasStriped;
@@ -82,7 +104,7 @@ final class Crowd {
     /** The highest number that any rung has reached. */
     int newest = -1;
 
-    private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1];
+    private final @Nullable Carriers[] byStripe = new Carriers[Reel.STRIPES + 1 + Sliver.KINDS];
     private final int[] joined = new int[PARTS];
     private final long partUs;
     private long part;
@@ -91,7 +113,8 @@ final class Crowd {
     private long countedUs = Times.LONG_AGO;
     private long inheritedUs = Times.LONG_AGO;
 
-    Crowd(Reel reel, long nowUs) {
+    Crowd(Reel reel, @Nullable Isp wall, long nowUs) {
+        this.wall = wall;
         this.reel = reel;
 
         trees = reel.isLive() ? new ArrayList<>() : List.of();
@@ -120,7 +143,11 @@ final class Crowd {
 
     /** Those that are here, and those that are about to be. */
     double viewers(long nowUs) {
-        return Math.max(standing, present(nowUs) + Math.max(0, joining(nowUs) - 2) * FORESIGHT_S * 1e6 / JOINING_US);
+        return viewers(FORESIGHT_S, nowUs);
+    }
+
+    double viewers(double foresightS, long nowUs) {
+        return Math.max(standing, present(nowUs) + Math.max(0, joining(nowUs) - 2) * foresightS * 1e6 / JOINING_US);
     }
 
     /** A relay has come that another shard ordered, or an earlier start of this one. */
@@ -141,7 +168,7 @@ final class Crowd {
     Tree tree(int stripe) {
         Carriers carriers = carriers(stripe);
         if (carriers.tree == null) {
-            carriers.tree = new Tree();
+            carriers.tree = new Tree(reel);
             trees.add(carriers.tree);
         }
         return carriers.tree;
@@ -156,6 +183,22 @@ final class Crowd {
         return present(nowUs) >= THRONG;
     }
 
+    /** Only a title's opening goes by who is about to come. Elsewhere a burst of asks is a restart, and ends at once. */
+    boolean isThrongComing(long nowUs) {
+        return (reel.first() == 0 ? viewers(nowUs) : present(nowUs)) >= THRONG;
+    }
+
+    /** Whether boxes have hands of its run. */
+    boolean isDealt() {
+        for (int at = 0; at < Hand.COUNT; at++) {
+            Carriers hand = byStripe[at];
+            if (hand != null && !hand.all.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     int present(long nowUs) {
         turn(nowUs);
         int sum = 0;
@@ -165,9 +208,10 @@ final class Crowd {
         return sum;
     }
 
-    /** @param stripe one of the reel's, or all chunks */
+    /** @param stripe one of the reel's, a sliver's, or all chunks */
     Carriers carriers(int stripe) {
         int at = stripe == -1 ? Reel.STRIPES : Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT;
+        at = Sliver.ofStripe(stripe) < 0 ? at : Reel.STRIPES + 1 + Sliver.ofStripe(stripe);
         Carriers carriers = byStripe[at];
         if (carriers == null) {
             carriers = new Carriers();
@@ -205,13 +249,16 @@ final class Crowd {
         if (carriers.tree != null) {
             carriers.tree.recount(roster, nowUs);
         }
+        while (!carriers.vacant.isEmpty() && carriers.vacant.getFirst().gone) {
+            carriers.vacant.removeFirst();
+        }
         carriers.count = 0;
         carriers.upper = 0;
 
         carriers.upperRoots = 0;
         carriers.bytesPerS = 0;
         carriers.upperBytesPerS = 0;
-        int step = 1 + carriers.all.size() / MOST_COUNTED;
+        int step = 1 + carriers.all.size() * (reel.isLive() ? 1 : Hand.COUNT) / MOST_COUNTED;
         for (int at = Math.floorMod(carriers.recounts++, step); at < carriers.all.size(); at += step) {
             Carried copy = carriers.all.get(at);
             copy.gone |= copy.box.left || nowUs - copy.box.heardUs > GONE_US;

@@ -2,12 +2,14 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.protocol.Scatter;
 import hearthcast.protocol.message.BeatDecoder;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -42,8 +44,8 @@ final class Crowds {
     }
 
     @Nullable
-    Crowd find(Reel reel) {
-        Crowd crowd = part(reel).get(reel.key());
+    Crowd find(Reel reel, @Nullable Isp wall) {
+        Crowd crowd = part(reel, wall).get(reel.key());
         return crowd != null && crowd.reel.isSame(reel) ? crowd : null;
     }
 
@@ -51,12 +53,12 @@ final class Crowds {
      * Past the limit, a run's crowd is made and not kept. Channels are no more than the catalogue has. The crowd of a
      * ladder that has changed is no longer found, and is swept away once its boxes' beats have moved them to the new one.
      */
-    Crowd of(Reel reel, long nowUs) {
-        Crowd crowd = find(reel);
+    Crowd of(Reel reel, @Nullable Isp wall, long nowUs) {
+        Crowd crowd = find(reel, wall);
         if (crowd == null) {
-            crowd = new Crowd(reel, nowUs);
+            crowd = new Crowd(reel, wall, nowUs);
             if (sweep.size() < MOST_CROWDS || reel.isLive()) {
-                part(reel).put(reel.key(), crowd);
+                part(reel, wall).put(reel.key(), crowd);
                 sweep.add(crowd);
                 if (reel.isLive()) {
                     channels.add(crowd);
@@ -155,7 +157,14 @@ final class Crowds {
             box.copies = box.copies.isEmpty() ? new ArrayList<>(2) : box.copies;
             box.copies.add(copy);
             box.relays += crowd.reel.isLive() ? 1 : 0;
-            crowd.carriers(stripe).all.add(copy);
+            List<Carried> all = crowd.carriers(stripe).all;
+            all.add(copy);
+            crowd.hasSlivers |= Sliver.ofStripe(stripe) >= 0;
+            if (isRelay) {
+                // A draw is among neighbours in this list. In order of age, they would all be busy feeders, or all lack
+                // older segments.
+                Collections.swap(all, all.size() - 1, Math.floorMod(Scatter.mix(box.id), all.size()));
+            }
             roster.rescore(box, nowUs);
         }
         copy.rung = rung;
@@ -179,16 +188,14 @@ final class Crowds {
             int stripe = listed.stripe();
             if (reel != null
                     && (stripe == -1
-                            || (reel.isLive()
-                                    && stripe
-                                            == Reel.stripe(Chunks.first(stripe)
-                                                    * Reel.STRIPES
-                                                    / Chunks.COUNT
-                                                    % Reel.STRIPES)))) {
+                            || (Sliver.ofStripe(stripe) >= 0 && reel.suitsSlivers(0))
+                            || stripe
+                                    == Reel.stripe(
+                                            Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT % Reel.STRIPES))) {
                 boolean isStalled = reel.isLive() && listed.root() == Reel.STALLED_ROOT;
                 boolean isSlow = reel.isLive() && listed.root() == Reel.SLOW_ROOT;
                 int level = isStalled || isSlow ? 0 : Math.min(listed.root(), Tree.LEVELS) - 1;
-                Crowd crowd = of(reel, nowUs);
+                Crowd crowd = of(reel, roster.wallOf(box.candidates), nowUs);
                 if (reel.isLive() && carried(box, crowd) == null) {
                     crowd.onInherited(nowUs);
                 }
@@ -206,8 +213,8 @@ final class Crowds {
         }
     }
 
-    private Long2ObjectHashMap<Crowd> part(Reel reel) {
-        return byKey.get((int) Scatter.mix(reel.key()) & (PARTS - 1));
+    private Long2ObjectHashMap<Crowd> part(Reel reel, @Nullable Isp wall) {
+        return wall != null ? wall.crowds : byKey.get((int) Scatter.mix(reel.key()) & (PARTS - 1));
     }
 
     void onTick(long nowUs) {
@@ -217,7 +224,7 @@ final class Crowds {
             if (!crowd.isIdle(nowUs)) {
                 sweep.add(crowd);
             } else {
-                part(crowd.reel).remove(crowd.reel.key(), crowd);
+                part(crowd.reel, crowd.wall).remove(crowd.reel.key(), crowd);
                 if (crowd.reel.isLive()) {
                     channels.remove(crowd);
                 }

@@ -14,7 +14,9 @@ final class Enlister {
     static final int LEAST_RELAYS = 2;
 
     /** Relays should be able to send this many times what their viewers take. */
-    static final double SUPPLY = 1.5;
+    private static final double SUPPLY = 1.5;
+    /** A part's lease idles its slot for as long as it sends, and what is promised must still come if half the relays go. */
+    private static final double PART_SUPPLY = 3;
 
     /** However small a segment is, each viewer's lease holds a relay's slot for a round trip or two. */
     private static final int SEATS = 22;
@@ -42,6 +44,12 @@ final class Enlister {
     private static final int LEAST_STRIPED_BOXES = 16;
 
     private static final int LEAST_STRIPED_BYTES = 100_000;
+    /** A relay's own feed may cross, so an ISP gains by one only with more than one viewer. */
+    private static final double VIEWERS_PER_INSIDER = 1.5;
+
+    /** While all roots take less than this share of the cap, each ISP gets its own, and no feed need cross. */
+    private static final double OWN_ROOTS_SHARE = 0.1;
+
     private static final int MOST_ORDERS = 4;
 
     private static final List<Integer> WHOLE = List.of(-1);
@@ -61,6 +69,10 @@ final class Enlister {
         this.central = central;
         this.crowds = crowds;
         this.orders = orders;
+    }
+
+    static double supply(Reel reel) {
+        return reel.isOfParts() ? PART_SUPPLY : SUPPLY;
     }
 
     /** Stripes outlast the count of boxes that they began with, since their relays may be all the boxes there are. */
@@ -116,7 +128,7 @@ final class Enlister {
     /** Fills up the levels that have lost relays, so long as anyone watches. */
     void mend(Crowd crowd, int stripe, long nowUs) {
         dismissSlowRoot(crowd, stripe, nowUs);
-        dismissWeakRoot(crowd.tree(stripe), nowUs);
+        dismissWeakRoot(crowd, crowd.tree(stripe), nowUs);
         for (int nth = 0; nth < MOST_ORDERS && crowd.mayBeWatched(nowUs); nth++) {
             int level = crowd.tree(stripe).shortLevel(mayAddRoot());
             if (level == Tree.NONE || enlist(crowd, null, stripe, crowd.reel.top(), level, nowUs) == null) {
@@ -130,10 +142,28 @@ final class Enlister {
     Member add(Crowd crowd, @Nullable Question ask, int stripe, int rung, int below, long nowUs) {
         Tree tree = crowd.tree(stripe);
         crowd.carriers(stripe).grewUs = below == Tree.LEVELS ? nowUs : crowd.carriers(stripe).grewUs;
-        int level = Math.min(below - 1, tree.nextLevel(mayAddRoot()));
+        int level =
+                ask != null && wantsOwnRoot(crowd, tree, ask) ? 0 : Math.min(below - 1, tree.nextLevel(mayAddRoot()));
         return (level > 0 ? tree.canFeed(level) : mayAddRoot() || tree.roots() <= Tree.LEAST_ROOTS)
                 ? enlist(crowd, ask, stripe, rung, level, nowUs)
                 : null;
+    }
+
+    /** How many of a stripe's relays should at least be in this ISP. A tree that cannot get more roots has no place to spare. */
+    int leastInsiders(Crowd crowd, Isp isp, long nowUs) {
+        return mayAddRoot()
+                ? (int) Math.min(LEAST_RELAYS, crowd.viewers(nowUs) * census.share(isp) / VIEWERS_PER_INSIDER)
+                : 0;
+    }
+
+    private boolean wantsOwnRoot(Crowd crowd, Tree tree, Question ask) {
+        Isp isp = roster.hasOutsiders(ask.candidates) ? roster.ispOf(ask.candidates) : null;
+        return isp != null
+                && rootBytesPerS < OWN_ROOTS_SHARE * (double) central.bytesPerS()
+                && tree.level(0).stream()
+                                .filter(root -> isp.equals(root.box.isp) && root.serves(roster, ask.nowUs))
+                                .count()
+                        < Math.min(isp.boxes, leastInsiders(crowd, isp, ask.nowUs));
     }
 
     /** Names the newest of the highest level no more. It stops by itself once its guests' grants have ended. */
@@ -167,7 +197,7 @@ final class Enlister {
     }
 
     /** Once roots have their share of the cap, a poor one makes way. So does any, if those that were replaced have come back. */
-    private void dismissWeakRoot(Tree tree, long nowUs) {
+    private void dismissWeakRoot(Crowd crowd, Tree tree, long nowUs) {
         Carried weakest = mayAddRoot() || tree.roots() <= Tree.LEAST_ROOTS ? null : tree.weakestRoot(roster, nowUs);
         if (weakest == null) {
             return;
@@ -175,6 +205,7 @@ final class Enlister {
         boolean isPoor = weakest.box.bytesPerS * weakest.box.trust < weakest.box.advertisedBytesPerS / 2;
         // One more than the least may have been added for a home that can reach no other, and would be added again.
         boolean isSurplus = tree.roots() > Tree.LEAST_ROOTS + 1
+                && crowd.trees.stream().allMatch(other -> other.roots() <= tree.roots())
                 && rootBytesPerS - 2 * weakest.bytesPerS() > ROOTS_SHARE * (double) central.bytesPerS();
         if (isPoor || isSurplus) {
             rootBytesPerS -= weakest.bytesPerS();
@@ -185,7 +216,7 @@ final class Enlister {
     private @Nullable Member enlist(Crowd crowd, @Nullable Question ask, int stripe, int rung, int level, long nowUs) {
 
         Member box = level == 0 || crowd.carriers(stripe).count < mostRelays(crowd, nowUs) + EXTRA_RELAYS
-                ? orders.relay(crowd, ask, stripe, rung, level, nowUs)
+                ? orders.relay(crowd, ask, mayAddRoot(), stripe, rung, level, nowUs)
                 : null;
         rootBytesPerS += box != null && level == 0 ? Crowd.relayBytesPerS(crowd.reel, rung, stripe) : 0;
         return box;
@@ -203,7 +234,11 @@ final class Enlister {
     }
 
     private static double wantedBytesPerS(Crowd crowd, int stripe, int rung, long nowUs) {
-        return SUPPLY * crowd.viewers(nowUs) * crowd.reel.bytesPerS(rung) * Integer.bitCount(stripe) / Chunks.COUNT;
+        return supply(crowd.reel)
+                * crowd.viewers(nowUs)
+                * crowd.reel.bytesPerS(rung)
+                * Integer.bitCount(stripe)
+                / Chunks.COUNT;
     }
 
     private double mostRelays(Crowd crowd, long nowUs) {

@@ -88,7 +88,7 @@ final class LookAhead {
 
     private void noteAsk() {
         askers[askerCount++] = inbound.home();
-        noteShelf(Shelf.of(inbound.read(ask).segment()), -1);
+        noteShelf(Shelf.of(inbound.read(ask, Question.LEAST_BLOCK_BYTES).segment()), -1);
         for (AskDecoder.AvoidDecoder avoided = ask.avoid(); avoided.hasNext(); ) {
             avoided.next();
         }

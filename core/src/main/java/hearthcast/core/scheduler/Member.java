@@ -2,6 +2,7 @@ package hearthcast.core.scheduler;
 
 import hearthcast.protocol.Times;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
 final class Member {
@@ -20,11 +21,13 @@ final class Member {
     boolean left;
     long challengedUs = Long.MIN_VALUE / 2;
     long cacheBytes;
+    boolean takesCuts;
     float advertisedBytesPerS;
     float stays = 1;
     float uptimeS;
     float departuresPerDay;
     float habit;
+    float awayAtPeak;
 
     /** The box's clock, less the shard's. It errs low. */
     long clockLeadUs;
@@ -34,6 +37,13 @@ final class Member {
 
     /** The share of its slots that was in use at its last beat. */
     float load;
+
+    // Isp
+    /** Null if it never lends. */
+    @Nullable
+    Isp isp;
+
+    int placeInIsp;
 
     // Registry, and then Answers
     int grants;
@@ -62,9 +72,17 @@ final class Member {
     int shelves;
     int stockSequence;
     int lastListed;
+    int list;
+    long pagesHeard;
     long usedBytes;
     int fillingShelf;
     long fillingUntilUs;
+
+    // Rationer
+    Rationer.@Nullable Claim claim;
+
+    /** About the least that any of its cells is worth for each byte, or 0 until one has been looked at. */
+    double cheapest;
 
     // Crowds
     List<Carried> copies = List.of();

@@ -2,12 +2,14 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.message.FillEncoder;
 import hearthcast.protocol.message.OrderEncoder;
 import hearthcast.protocol.message.PublishedEncoder;
 import hearthcast.protocol.message.Router;
+import hearthcast.protocol.message.UnshelveEncoder;
 import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
@@ -29,6 +31,9 @@ final class Orders {
 
     /** A relay that feeds others is the best of so many times more. */
     private static final int FEEDER_TIMES = 3;
+
+    /** One in so many of a hand's boxes is easy to reach, for the viewers who can use no others. */
+    private static final int EASY_EVERY = 6;
 
     /** Up to so many viewers, relays catch up at full rank. Few others have what joiners ask for, and few catch up at once. */
     private static final int FEW_VIEWERS = 150;
@@ -79,6 +84,16 @@ final class Orders {
         send(box, fill.displace((short) (displace ? 1 : 0)).seed((short) (seed ? 1 : 0)));
     }
 
+    void unshelve(Member box, int shelf, int cells, long nowUs) {
+        send(
+                box,
+                link.begin(new UnshelveEncoder())
+                        .term(box.term)
+                        .stampUs(stamp(nowUs))
+                        .shelf(shelf)
+                        .cells(cells));
+    }
+
     /**
      * Has a box that the asker can reach copy its run, if one has room.
      *
@@ -92,7 +107,7 @@ final class Orders {
         int others = rung > 0 ? carriers.upper : carriers.count;
         long bytes = reel.copyBytes(rung);
         int shelf = Shelf.of(reel.key());
-        Member box = recruit(ask, others < 2, 1, ask.nowUs, each -> {
+        Member box = recruit(crowd, ask, true, others < 2, 1, ask.nowUs, each -> {
             Carried had = Crowds.carried(each, crowd);
             return (had == null ? each.copies.size() < Sizes.MAX_COPIES : had.rung == 0 && rung > 0)
                     && roster.capacity(each) >= leastBytesPerS
@@ -112,26 +127,89 @@ final class Orders {
         return box;
     }
 
+    /** Has a box copy one hand of a throng's run. */
+    @Nullable
+    Carried deal(Crowd crowd, Question ask, int hand, int rung, boolean leads, double leastBytesPerS) {
+        Reel reel = crowd.reel;
+        int others = crowd.carriers(hand).count;
+        long bytes = reel.copyBytes(rung);
+        int shelf = Shelf.of(reel.key());
+        Member box = recruit(
+                crowd,
+                ask,
+                true,
+                others <= 2 || others % EASY_EVERY == 0,
+                1,
+                ask.nowUs,
+                each -> Crowds.carried(each, crowd) == null
+                        && each.copies.size() < Sizes.MAX_COPIES
+                        && roster.capacity(each) >= leastBytesPerS
+                        && each.roomBytes >= bytes
+                        && (index.cells(shelf, each) & reel.cell(rung)) == 0);
+        if (box == null) {
+            return null;
+        }
+        box.roomBytes -= bytes;
+        Carried copy = record(box, crowd, hand, rung, leads ? 0 : Tree.NONE, ask.nowUs);
+        begin(copy, leads, ask.sequence(), ask.nowUs).pressing((short) 2);
+        send(box, order.neededUs(ask.neededUs).liveEdge(-1).edgeAgeUs(0));
+        return copy;
+    }
+
+    /**
+     * Has a box that the asker can reach copy one sliver of its run's lowest rung, if one has room.
+     *
+     * @param cold whether a first copy must come from an origin
+     */
+    @Nullable
+    Member copySliver(Crowd crowd, Question ask, int sliver, boolean cold, boolean pressing) {
+        boolean root = cold && sliver < Sliver.COUNT && crowd.carriers(Sliver.stripe(sliver)).count == 0;
+        long bytes = crowd.reel.copyBytes(0) / Sliver.COUNT;
+        Member box = recruit(
+                crowd,
+                ask,
+                true,
+                root,
+                1,
+                ask.nowUs,
+                each -> each.takesCuts
+                        && Crowds.carried(each, crowd) == null
+                        && each.copies.size() < Sizes.MAX_COPIES
+                        && each.roomBytes >= bytes
+                        && !ask.avoids(each.id)
+                        && (index.cells(Shelf.of(ask.segment), each) & crowd.reel.cell(0)) == 0);
+        if (box != null) {
+            box.roomBytes -= bytes;
+            Carried copy = record(box, crowd, Sliver.stripe(sliver), 0, root ? 0 : Tree.NONE, ask.nowUs);
+            begin(copy, root, ask.sequence(), ask.nowUs).pressing((short) (pressing ? 1 : 0));
+            send(box, order.neededUs(ask.neededUs).liveEdge(-1).edgeAgeUs(0));
+        }
+        return box;
+    }
+
     /**
      * Has a box relay this stripe.
      *
      * @param ask whose home must be able to reach it, or null
+     * @param inside whether a box of its ISP goes before a better one
      */
     @Nullable
-    Member relay(Crowd crowd, @Nullable Question ask, int stripe, int rung, int level, long nowUs) {
+    Member relay(Crowd crowd, @Nullable Question ask, boolean inside, int stripe, int rung, int level, long nowUs) {
         double leastBytesPerS = crowd.carriers(stripe).count <= Tree.LEAST_ROOTS
                         || crowd.tree(stripe).roots() == 0
                 ? 0
                 : RELAY_GAIN * Crowd.relayBytesPerS(crowd.reel, rung, stripe);
         Member box = recruit(
+                crowd,
                 ask,
+                inside,
                 level <= 1,
                 level < Tree.LEVELS - 1 ? FEEDER_TIMES : 1,
                 nowUs,
                 each -> Crowds.carried(each, crowd) == null
                         && each.copies.size() < Sizes.MAX_COPIES
                         && each.bytesPerS >= (1 + each.relays) * leastBytesPerS);
-        Carried leaf = level == 0 ? bestLeaf(crowd.tree(stripe), ask, nowUs) : null;
+        Carried leaf = level == 0 ? bestLeaf(crowd.tree(stripe), ask, inside, nowUs) : null;
         if (leaf != null && (box == null || leaf.box.bytesPerS * leaf.box.trust > 1.2 * box.bytesPerS * box.trust)) {
             crowds.retire(leaf, nowUs);
             box = leaf.box;
@@ -205,7 +283,7 @@ final class Orders {
      * In a large crowd or an outage, the fast boxes are all relays already. One of them can become a root without making a loop,
      * since it then has no parent.
      */
-    private @Nullable Carried bestLeaf(Tree tree, @Nullable Question ask, long nowUs) {
+    private @Nullable Carried bestLeaf(Tree tree, @Nullable Question ask, boolean inside, long nowUs) {
         Carried best = null;
         double bestScore = 0;
         for (int level = 1; level < Tree.LEVELS; level++) {
@@ -219,7 +297,8 @@ final class Orders {
                 if (score > bestScore
                         && nowUs - relay.box.stalledUs >= STALLED_US
                         && relay.serves(roster, nowUs)
-                        && isWithinReach(relay.box, ask)) {
+                        && isWithinReach(relay.box, ask)
+                        && (!inside || ask == null || relay.box.candidates.sharesIspWith(ask.candidates))) {
                     best = relay;
                     bestScore = score;
                 }
@@ -261,12 +340,33 @@ final class Orders {
 
     /** @param early whether others will have to copy from it, so that it must be easy to reach */
     private @Nullable Member recruit(
-            @Nullable Question ask, boolean early, int times, long nowUs, Predicate<Member> suits) {
+            Crowd crowd,
+            @Nullable Question ask,
+            boolean inside,
+            boolean early,
+            int times,
+            long nowUs,
+            Predicate<Member> suits) {
+        if (crowd.wall != null) {
+            return best(crowd.wall, ask, early, times, nowUs, suits);
+        }
+        Isp own = inside && ask != null && roster.hasOutsiders(ask.candidates) ? roster.ispOf(ask.candidates) : null;
+        Member box = own == null ? null : best(own, ask, early, times, nowUs, suits);
+        return box != null ? box : best(null, ask, early, times, nowUs, suits);
+    }
+
+    /** @param isp whose boxes are looked at, or null for all that are not walled */
+    private @Nullable Member best(
+            @Nullable Isp isp, @Nullable Question ask, boolean early, int times, long nowUs, Predicate<Member> suits) {
         Member best = null;
         double bestScore = 0;
         for (int looked = 0, choices = 0; looked < times * MOST_LOOKED_AT && choices < times * CHOICES; looked++) {
-            Member box = roster.anyOne(random);
-            if (box == null || !roster.isUsable(box, nowUs) || !isWithinReach(box, ask) || !suits.test(box)) {
+            Member box = roster.anyOne(isp, random);
+            if (box == null
+                    || !roster.isUsable(box, nowUs)
+                    || (isp == null && box.isp != null && box.isp.isWalled)
+                    || !isWithinReach(box, ask)
+                    || !suits.test(box)) {
                 continue;
             }
             choices++;

@@ -1,6 +1,8 @@
 package hearthcast.core.scheduler;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ final class Parents {
     /** Beyond this a box would turn the child away. */
     private static final double MOST_LOAD = 1.7;
 
+    /** A parent of another ISP counts as this much more loaded, so it is taken only if the child's own are full. */
+    private static final double OUTSIDER_LOAD = 1;
+
     private final Roster roster;
     private final RandomGenerator random;
 
@@ -33,7 +38,8 @@ final class Parents {
      */
     boolean name(Question ask, Tree tree, @Nullable Carried child, Shortlist list) {
         int level = child == null ? 1 : child.level;
-        int count = level == 0 ? 0 : Math.min(2, ask.count);
+        int most = tree.reel.parents();
+        int count = level == 0 ? 0 : Math.min(most, ask.count);
         List<Carried> sources = new ArrayList<>(child == null ? List.of() : child.sources);
         sources.removeIf(source -> !source.serves(roster, ask.nowUs));
         for (Carried kept : sources) {
@@ -45,9 +51,9 @@ final class Parents {
             Carried found = find(ask, tree, level, list);
             if (found != null) {
                 list.add(found.box, found.stripe);
-                if (sources.size() == 2) {
+                if (sources.size() == most) {
                     // The child does not say which it has left.
-                    sources.remove(load(sources.getFirst()) > load(sources.getLast()) ? 0 : 1);
+                    sources.remove(Collections.max(sources.reversed(), Comparator.comparingDouble(this::load)));
                 }
                 sources.add(found);
             }
@@ -58,9 +64,9 @@ final class Parents {
         return list.size() >= count;
     }
 
-    /** With one more child. Each takes about half from its parent, and half from its spare. */
+    /** With one more child. Each takes about as much from one of its parents as from another. */
     private double load(Carried relay) {
-        return (1 + relay.children) / (2 * Tree.places(relay, roster));
+        return (1 + relay.children) / (relay.crowd.reel.parents() * Tree.places(relay, roster));
     }
 
     /** From the next level down. Lower ones are looked at only if that is full, since their places are dearer. */
@@ -73,10 +79,11 @@ final class Parents {
             for (int nth = 0, choices = 0; nth < Math.min(relays.size(), MOST_LOOKED_AT) && choices < CHOICES; nth++) {
                 Carried relay = relays.get((start + nth) % relays.size());
                 if (suits(relay, ask)
-                        && (relay.children < 2 || load(relay) <= MOST_LOAD)
+                        && (relay.children < tree.reel.parents() || load(relay) <= MOST_LOAD)
                         && !list.isListed(relay.index)) {
                     choices++;
-                    double load = load(relay);
+                    double load =
+                            load(relay) + (relay.box.candidates.sharesIspWith(ask.candidates) ? 0 : OUTSIDER_LOAD);
                     best = load < bestLoad ? relay : best;
                     bestLoad = Math.min(load, bestLoad);
                 }

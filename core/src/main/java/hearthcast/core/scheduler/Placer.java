@@ -116,8 +116,10 @@ final class Placer {
         int granted = grantsByHome.count(account, 0, ask.nowUs) / (isOwnCopy ? COPY_TIMES : 1);
         boolean flooding = asksByHome.count(ask.home, 1, ask.nowUs) > MOST_ASKS_PER_S;
         boolean overLimit = flooding || granted >= MOST_GRANTS;
-        boolean crowded =
-                reel != null && reel.isLive() && link == null && ask.count > 0 && channels.isCrowded(ask, reel);
+        boolean crowded = reel != null
+                && link == null
+                && ask.count > 0
+                && (reel.isLive() ? channels.isCrowded(ask, reel) : runs.isCrowded(ask, reel));
         boolean more = ask.chunks == 0 && reel != null && reel.isLive() && !central.hearsAll(ask.nowUs);
         list.begin(ask);
         ask.room = granted < FULL_GRANTS ? ask.room : Math.min(1, ask.room);

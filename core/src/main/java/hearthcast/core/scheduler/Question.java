@@ -4,16 +4,29 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.AskFlagsDecoder;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;
+import org.jspecify.annotations.Nullable;
 
 /** An ask, read out of its datagram. The placement path reuses one. The fields are described in the wire schema. */
 final class Question {
+    /** As homes before 0.7.0 send it. */
+    static final int LEAST_BLOCK_BYTES = AskDecoder.outsidersEncodingOffset();
+
     final Candidates candidates = new Candidates();
     final long[] avoid = new long[Sizes.MAX_AVOIDED];
     int avoided;
     long home;
     int epoch;
+
+    /** See {@link IspTraffic}. */
+    int ispTag;
+
+    /** See {@link Roster#wallOf}. */
+    @Nullable
+    Isp wall;
+
     long nowUs;
     long number;
     long segment;
@@ -34,12 +47,21 @@ final class Question {
     boolean crowd;
     boolean upper;
     boolean modest;
+    Outsiders outsiders = Outsiders.EQUALS;
+
+    /** A home before 0.7.0 would take a holder of slivers for one with nothing, and stop looking for others. */
+    boolean takesSlivers;
 
     /** The most grants that the answer may have. It is no longer than the ask. */
     int room;
 
     /** Of its datagram, with the padding. */
     int bytes;
+
+    /** Whether it is a viewer's first ask, which a shard with too large a crowd can pass on. */
+    boolean mayBeSentHome() {
+        return first && !crowd && !forCopy && connected == 0;
+    }
 
     /** Leaves the decoder at the reviews. */
     void read(AskDecoder ask, int length, ServerLink link, long readUs) {
@@ -66,12 +88,20 @@ final class Question {
         crowd = flags.crowd();
         upper = flags.upper();
         modest = flags.modest();
+        takesSlivers = link.inbound().hasBlock(LEAST_BLOCK_BYTES + 1);
+        outsiders =
+                link.inbound().hasBlock(AskDecoder.outsidersEncodingOffset() + 1) ? ask.outsiders() : Outsiders.EQUALS;
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {
                 avoid[avoided++] = source.source();
             }
         }
+    }
+
+    /** A home before 0.7.0 cannot say so, but would not hurry for more of a run's boxes if the many that it has would do. */
+    boolean hasFoundBoxesFull() {
+        return outsiders == Outsiders.NEEDED || (outsiders == Outsiders.EQUALS && urgent && upper && !fresh);
     }
 
     int sequence() {

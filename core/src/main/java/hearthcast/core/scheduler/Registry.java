@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Registry {
     private static final int STAY_HORIZON_S = 60;
 
+    /** A box that is never there at the peak still serves the rest of the day. */
+    private static final int MOST_AWAY_PERCENT = 90;
+
     /** No box is believed to upload faster than a gigabit. */
     private static final long MOST_BYTES_PER_S = 125_000_000;
 
@@ -64,6 +67,7 @@ final class Registry {
     private final AckEncoder ack = new AckEncoder();
     private final Candidates offered = new Candidates();
     private boolean draining;
+    private int peakS;
     private int cursor;
     private long strangerRejoinedUs = Long.MIN_VALUE / 2;
 
@@ -73,6 +77,10 @@ final class Registry {
         this.tuning = tuning;
         this.counters = counters;
         cookies.use(cookieKey);
+    }
+
+    void setPeak(int secondOfDay) {
+        peakS = secondOfDay;
     }
 
     void drain(boolean now) {
@@ -130,6 +138,8 @@ final class Registry {
         box.left |= beat.leaving() != 0;
         box.load = Math.min(100, beat.loadPercent()) / 100f;
         box.grants = beat.grants();
+        boolean isForecast = tuning.prediction() && link.inbound().hasBlock(BeatDecoder.BLOCK_LENGTH);
+        box.awayAtPeak = isForecast ? Math.min(MOST_AWAY_PERCENT, beat.awayPercent()) / 100f : 0;
         hear(box, beat.clockUs(), beat.habits(), nowUs);
         if (beat.wantsAck() != 0 || draining) {
             acknowledge(box, Standing.GOOD, nowUs);
@@ -146,7 +156,12 @@ final class Registry {
 
     void acknowledge(Member box, Standing standing, long nowUs) {
         counters.increment(ShardCounter.ACKS);
-        link.begin(ack).term(box.term).stampUs(nowUs).digest(box.digest).beatUs(box.beatUs);
+        link.begin(ack)
+                .term(box.term)
+                .stampUs(nowUs)
+                .digest(box.digest)
+                .beatUs(box.beatUs)
+                .peakS(peakS);
         ack.standing(draining && standing == Standing.GOOD ? Standing.DRAINING : standing);
         link.send(box.candidates.address, box.id, box.epoch, ack);
     }
@@ -210,6 +225,7 @@ final class Registry {
         box.term = join.term();
         box.joinStampUs = join.stampUs();
         box.candidates.read(join.candidates(), link.sender());
+        roster.place(box);
         box.epoch = link.inbound().epoch();
         box.slots = join.slots();
         box.left = false;
@@ -217,6 +233,7 @@ final class Registry {
         box.beatUs = beatUs();
         box.clockLeadUs = join.clockUs() - nowUs;
         box.cacheBytes = join.cacheBytes();
+        box.takesCuts = link.inbound().hasBlock(JoinDecoder.cutsEncodingOffset() + 1) && join.cuts() != 0;
         box.roomBytes = (long) ((double) box.cacheBytes * (1 - Shelf.CACHE_SHARE) / 2);
         float advertised = (float) Math.min(join.uplinkBytesPerS(), MOST_BYTES_PER_S);
         if (advertised != box.advertisedBytesPerS) {
@@ -267,7 +284,8 @@ final class Registry {
                 .standing(Standing.UNKNOWN)
                 .stampUs(0)
                 .digest(0)
-                .beatUs(twinsBeatUs));
+                .beatUs(twinsBeatUs)
+                .peakS(peakS));
     }
 
     private long cookie(long stampUs) {

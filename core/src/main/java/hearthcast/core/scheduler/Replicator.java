@@ -2,12 +2,15 @@ package hearthcast.core.scheduler;
 
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
-import hearthcast.protocol.message.Router;
+import hearthcast.core.scheduler.Rationer.Fill;
+import hearthcast.protocol.Times;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  * short of copies to boxes with room. A starved shelf may displace others from full caches, and is visited out of turn.
  *
  * <p>Of all the shards that keep a shelf, in all regions, one seeds it from the origin. The others copy from that one's boxes.
+ *
+ * <p>An ISP with room for a copy of a shelf is then looked at as if it were the whole shard, so that its viewers need no other.
  */
-final class Replicator {
+final class Replicator implements Rationer.Listener {
     private static final int SHELVES_PER_TICK = 32;
 
     /** A tick's walk ends after so many holders, since a popular title's shelves are all long and lie together. */
     private static final int HOLDERS_PER_TICK = 16_384;
+
+    /** Weighing what a holder is worth takes as long as counting so many. */
+    private static final int RATIONED_WORK = 16;
 
     /** The walk slows to this pace when it has found nothing to do for a while. */
     private static final int IDLE_SHELVES_PER_TICK = 2;
@@ -40,8 +48,6 @@ final class Replicator {
     private static final long SEEDER_PATIENCE_US = 30_000_000;
 
     private static final int COLD_PATIENCE = 10;
-
-    private static final int FEW_BOXES = 20;
 
     /** At most this share of the boxes, but at least so many, start a fill each second. */
     private static final double FILLS_PER_BOX_S = 0.002;
@@ -73,7 +79,25 @@ final class Replicator {
     private static final double DISPLACING = 0.005;
     private static final int LEAST_FILLING = 1;
 
-    private record Fill(Member box, int cells) {}
+    /** A visit looks at so many ISPs at most, and for so many copies in each. Further ones go to any box, and so even out. */
+    private static final int ISPS_PER_VISIT = 8;
+
+    private static final int PLENTY_IN_ISP = 2 * MOST_FLOOR;
+
+    /** For this long after a shard was cold, the cap is still needed for top rungs, here or in other shards. */
+    private static final long WARMING_US = 1_800_000_000;
+
+    /** Below this share of the slots in use, copies are in no viewer's way. */
+    private static final double QUIET_LOAD = 0.1;
+
+    /** Above it, a shard that rations makes only copies that spare this much harm, such as a new title's first of the top rung. */
+    private static final double PRESSING_HARM = 0.4;
+
+    /** A new title gets its share at any load for this long, which is how long a publisher waits for that by default. */
+    private static final long NEW_US = 3_600_000_000L;
+
+    /** A shard that rations goes on until it has so many times the room at which it began, so that it does not swing. */
+    private static final double RELIEF = 1.25;
 
     /** What the replicator remembers about one shelf. */
     private static final class Progress {
@@ -86,6 +110,10 @@ final class Replicator {
         int missingTier = Shelf.TIERS;
         int seedingTier = Shelf.TIERS;
 
+        /** Cells of titles that were published while the shard ran, and until when they count as new. */
+        int newCells;
+
+        long newUntilUs = Times.LONG_AGO;
         boolean queued;
     }
 
@@ -93,6 +121,8 @@ final class Replicator {
     private final ShelfIndex index;
     private final Census census;
     private final Survey survey;
+    private final Viewership audience;
+    private final Rationer rationer;
     private final RandomGenerator random;
     private final Orders orders;
     private final IntArrayQueue urgent = new IntArrayQueue();
@@ -111,14 +141,25 @@ final class Replicator {
     private boolean watched;
     private long nowUs;
     private boolean cold;
+    private long coldUs = Times.LONG_AGO;
+    private boolean scarce;
 
-    Replicator(Roster roster, ShelfIndex index, Census census, RandomGenerator random, Orders orders, ShelfPlan plan) {
+    Replicator(
+            Roster roster,
+            ShelfIndex index,
+            Census census,
+            Viewership audience,
+            RandomGenerator random,
+            Orders orders,
+            ShelfPlan plan) {
         this.roster = roster;
         this.index = index;
         this.census = census;
         this.random = random;
         this.orders = orders;
         this.survey = new Survey(roster, index);
+        this.audience = audience;
+        this.rationer = new Rationer(roster, index, audience, random, this);
         this.plan = plan;
     }
 
@@ -135,6 +176,11 @@ final class Replicator {
             int before = progress.length == 0 ? -1 : Arrays.binarySearch(plan.shelves, next.shelves[at]);
             carried[at] = before < 0 ? new Progress() : progress[before];
             carried[at].queued |= before < 0 || (next.cells[at] & ~plan.cells[before]) != 0;
+            int added = next.cells[at] & (before < 0 ? -1 : ~plan.cells[before]);
+            if (added != 0 && progress.length > 0) {
+                carried[at].newCells |= added;
+                carried[at].newUntilUs = nowUs + NEW_US;
+            }
             missingByTier[carried[at].seedingTier]++;
             if (carried[at].queued) {
                 urgent.offerInt(at);
@@ -155,9 +201,11 @@ final class Replicator {
         watched = isWatched;
         nowUs = atUs;
         cold = isCold;
+        coldUs = cold ? nowUs : coldUs;
         if (!settled || (census.isOutage() && !cold) || census.boxes() == 0) {
             return;
         }
+        scarce = plan.copies(census.cacheBytes()) < Rationer.SCARCE_COPIES * (scarce ? RELIEF : 1);
         double perS = Math.max(LEAST_FILLS_PER_S, roster.size() * FILLS_PER_BOX_S);
         fills = Math.min(perS, fills + perS * (double) elapsedUs / 1e6);
         topUps = Math.min(
@@ -173,36 +221,127 @@ final class Replicator {
         }
         for (int left = Math.min(progress.length, shelves / 2); left > 0 && holders > 0; left--) {
             cursor = (cursor + 1) % progress.length;
+            if (cursor == 0) {
+                rationer.onWalked();
+            }
             holders -= visit(cursor);
         }
     }
 
-    /** How many usable boxes hold all of the title's part of the shelf. */
-    int copies(int shelf, int title, Catalog catalog, long atUs) {
-        survey.look(shelf, atUs);
+    /**
+     * How many usable boxes hold the title's part of the shelf, on all the rungs that go together at present. Where that is cut
+     * up, the rarest cut counts.
+     */
+    int copies(int shelf, int title, Catalog catalog) {
         int cells = Shelf.cells(shelf, catalog) & Shelf.titleCells(title);
-        return (cells & ~survey.present) == 0 ? survey.copies(title % Shelf.TITLES) : 0;
+        cells &= seedsMiddles() && !scarce ? -1 : ~Shelf.middles(shelf, catalog);
+        IntStream.Builder ofCuts = IntStream.builder();
+        plan.cutting.divide(
+                shelf,
+                cells,
+                catalog,
+                plan.region,
+                plan.shard,
+                (cut, part, _) -> ofCuts.add(survey.holdersOf(cut, part)));
+        return Math.max(survey.holdersOf(shelf, cells), ofCuts.build().min().orElse(0));
+    }
+
+    @Override
+    public void onUnshelved(Member box, int shelf, int cells) {
+        orders.unshelve(box, shelf, cells, nowUs);
+    }
+
+    @Override
+    public void onRoom(int shelf) {
+        int at = Arrays.binarySearch(plan.shelves, shelf);
+        if (at >= 0) {
+            hasten(at);
+        }
     }
 
     /** Returns about how many holders it looked at. */
     private int visit(int at) {
         Progress shelf = progress[at];
-        shelf.fills.removeIf(fill -> !isFilling(fill.box, at));
+        shelf.fills.removeIf(fill -> !isFilling(fill.box(), at));
         Member seeder = shelf.seeder;
         shelf.seeder = seeder != null && isFilling(seeder, at) ? seeder : null;
-        int looked = survey.look(plan.shelves[at], plan.cells[at], PLENTY, random.nextInt(), nowUs);
+        int looked = survey.look(plan.shelves[at], plan.cells[at], PLENTY, null, random.nextInt(), nowUs);
+        if (scarce) {
+            looked += RATIONED_WORK * rationer.look(plan, at, census.bytesPerS(), nowUs);
+        }
         boolean missing = seed(at, shelf);
-        boolean starved = replicate(at, shelf);
-        if ((missing || starved) && !shelf.queued) {
-            shelf.queued = true;
-            urgent.offerInt(at);
+        boolean starved = scarce ? ration(at, shelf) : replicate(at, shelf, null);
+        for (Isp isp : ispsWithRoom(at)) {
+            looked += survey.look(plan.shelves[at], plan.cells[at], PLENTY_IN_ISP, isp, random.nextInt(), nowUs);
+            // A small ISP may stay short for good, and must not keep the shelf ahead of others for nothing.
+            starved |= replicate(at, shelf, isp) && !shelf.fills.isEmpty();
+        }
+        if (missing || starved) {
+            hasten(at);
         }
         return looked;
     }
 
+    /** Some of those that are due a whole copy of the shelf, unless there is only one ISP. */
+    private List<Isp> ispsWithRoom(int at) {
+        if (census.isps().size() < 2 || scarce) {
+            return List.of();
+        }
+        List<Isp> isps = new ArrayList<>(
+                census.isps().stream().takeWhile(isp -> due(at, isp) >= 1).toList());
+        Collections.shuffle(isps, random);
+        return isps.subList(0, Math.min(ISPS_PER_VISIT, isps.size()));
+    }
+
+    private void hasten(int at) {
+        if (!progress[at].queued) {
+            progress[at].queued = true;
+            urgent.offerInt(at);
+        }
+    }
+
+    private boolean isQuiet() {
+        return !watched || census.load() < QUIET_LOAD;
+    }
+
+    /** Middle rungs are seldom played, so they wait until the cap and the boxes have nothing better to do. */
+    private boolean seedsMiddles() {
+        return !(watched && nowUs - coldUs < WARMING_US)
+                && isQuiet()
+                && plan.copies(census.cacheBytes()) >= ShelfPlan.COPIES_FOR_MIDDLES;
+    }
+
+    /** Returns whether the shelf got a copy that was pressing, and so may need more. */
+    private boolean ration(int at, Progress shelf) {
+        if (fills < 1 || isFilledEnough(FILLING)) {
+            return false;
+        }
+        boolean isTopUp = isQuiet() && topUps >= 1 && !isFilledEnough(FILLING / 2);
+        Fill fill =
+                rationer.offer(plan, at, rationer.present(), shelf.fills, false, isTopUp ? 0 : PRESSING_HARM, nowUs);
+        if (fill == null && !isTopUp && nowUs < shelf.newUntilUs) {
+            fill = rationer.offer(
+                    plan, at, rationer.present() & shelf.newCells, shelf.fills, false, Rationer.SLIGHT_HARM, nowUs);
+        }
+        if (fill != null) {
+            topUps -= isTopUp ? 1 : 0;
+            shelf.fills.add(send(fill, at, false, roster.table().hasMarks()));
+        }
+        return fill != null && !isTopUp;
+    }
+
+    /** A lowest rung may displace other shelves, in case the box has not made the room that it was told to. */
+    private @Nullable Fill seedRationed(int at, int cells, boolean fromOrigin) {
+        Fill fill = rationer.offer(plan, at, cells, List.of(), true, cold || isQuiet() ? 0 : PRESSING_HARM, nowUs);
+        return fill == null ? null : send(fill, at, (cells & Shelf.tierCells(0)) != 0, fromOrigin);
+    }
+
     /** Returns whether some cell is on no box. */
     private boolean seed(int at, Progress shelf) {
-        int missing = plan.cells[at] & ~survey.present;
+        int absent = plan.seeded(at, seedsMiddles(), audience) & ~survey.present;
+        // Middle rungs that nobody needs come last.
+        int needed = absent & plan.seeded(at, false, audience);
+        int missing = needed != 0 ? needed : absent;
         int tier = 0;
         while (tier < Shelf.TIERS && (missing & Shelf.tierCells(tier)) == 0) {
             tier++;
@@ -211,15 +350,16 @@ final class Replicator {
         shelf.missingSinceUs = missing == 0 ? -1 : tier != shelf.missingTier ? nowUs : shelf.missingSinceUs;
         shelf.missingTier = tier;
 
-        long patienceUs = census.boxes() < FEW_BOXES ? 0 : SEEDER_PATIENCE_US * (cold ? COLD_PATIENCE : 1);
-        boolean fromOrigin = seedsHere.test(plan.shelves[at]) || nowUs - shelf.missingSinceUs >= patienceUs;
+        long patienceUs = census.boxes() < ShelfPlan.FEW_BOXES ? 0 : SEEDER_PATIENCE_US * (cold ? COLD_PATIENCE : 1);
+        boolean fromOrigin = !Shelf.isOfParity(plan.shelves[at])
+                && (seedsHere.test(Shelf.whole(plan.shelves[at])) || nowUs - shelf.missingSinceUs >= patienceUs);
         missingByTier[shelf.seedingTier]--;
         shelf.seedingTier = fromOrigin ? tier : Shelf.TIERS;
         missingByTier[shelf.seedingTier]++;
         if (missing == 0 || fills < 1 || shelf.seeder != null || isFilledEnough(FILLING)) {
             return missing != 0;
         }
-        int wanted = Survey.ofTitles(missing) & plan.cells[at];
+        int wanted = Survey.ofTitles(missing) & plan.cells[at] & (missing | survey.present);
         for (int other = 0; other < Shelf.TIERS; other++) {
             // A shelf gets its lowest rungs first. While the cap is precious, all do before any gets the next.
             boolean waits = cold
@@ -232,9 +372,11 @@ final class Replicator {
         int title = Integer.numberOfTrailingZeros(missing & Shelf.tierCells(tier)) / Shelf.TIERS;
         wanted &= cold ? Shelf.titleCells(title) : -1;
         if (wanted != 0 && (!fromOrigin || seeders.size() < LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER)) {
-            Fill fill = order(survey.idle(title), at, title, wanted, true, fromOrigin);
-            fill = fill == null ? recruit(at, title, wanted, due(at) >= 1, fromOrigin) : fill;
-            shelf.seeder = fill == null ? null : fill.box;
+            Fill fill = scarce
+                    ? seedRationed(at, wanted & missing, fromOrigin)
+                    : order(survey.idle(title), at, title, wanted, true, fromOrigin);
+            fill = fill == null && !scarce ? recruit(null, at, title, wanted, true, fromOrigin) : fill;
+            shelf.seeder = fill == null ? null : fill.box();
             if (shelf.seeder != null && fromOrigin) {
                 seeders.add(shelf.seeder);
             }
@@ -242,16 +384,20 @@ final class Replicator {
         return true;
     }
 
-    /** Returns whether the shelf is starved of copies. */
-    private boolean replicate(int at, Progress shelf) {
-        double due = due(at);
-
-        double least = Math.min(census.boxes(), Math.min(LEAST_COPIES, Math.ceil(due)));
+    /** Returns whether the shelf is starved of copies in this ISP, or in all together if it is null. */
+    private boolean replicate(int at, Progress shelf, @Nullable Isp isp) {
+        double due = due(at, isp);
+        int boxes = isp == null ? census.boxes() : isp.boxes;
+        // A mark may keep a box from every holder. It asks the origin only if it finds none.
+        boolean seed = roster.table().hasMarks();
+        // Half of an ISP's shelves are below their due by chance, so only real gaps count there.
+        double least = Math.min(
+                boxes, Math.min(LEAST_COPIES, isp == null ? Math.ceil(due) : Math.max(1, Math.floor(due / 2))));
         double floor = due < LEAST_COPIES ? 0 : Math.max(least, Math.min(STARVED * due, MOST_FLOOR));
         int wanted = 0;
         for (int title = 0; title < Shelf.TITLES; title++) {
-            double enough = Math.max(least, Math.min(SHORT * due, PLENTY));
-            boolean isShort = survey.holders(title) + filling(shelf, title) < Math.min(enough, census.boxes());
+            double enough = Math.max(least, Math.min(SHORT * due, isp == null ? PLENTY : PLENTY_IN_ISP));
+            boolean isShort = survey.holders(title) + filling(shelf, title, isp) < Math.min(enough, boxes);
             wanted |= isShort ? Shelf.titleCells(title) : 0;
         }
         int present = survey.present & plan.cells[at];
@@ -259,11 +405,16 @@ final class Replicator {
         for (int step = 0, first = random.nextInt(Shelf.TITLES); step < Shelf.TITLES; step++) {
             int title = (first + step) % Shelf.TITLES;
             int cells = present & Shelf.titleCells(title);
-            int filling = filling(shelf, title);
-            boolean isStarved = survey.copies(title) < Math.min(floor, census.boxes());
+            int filling = filling(shelf, title, isp);
+            boolean isStarved = survey.copies(title) < Math.min(floor, boxes);
             boolean isFew = isStarved || survey.copies(title) < least;
             pressing |= cells != 0 && isFew;
-            boolean mustWait = isFilledEnough(isFew ? FILLING : DISPLACING);
+            // An ISP that may cross has others to turn to meanwhile, so it leaves the fills to new titles even while
+            // nobody watches.
+            boolean mustWait = isFilledEnough(isFew ? FILLING : DISPLACING)
+                    || (isp != null
+                            && !isp.isWalled
+                            && census.filling() >= Math.max(LEAST_COPIES, DISPLACING * census.boxes()));
             boolean mayDisplace = !isFilledEnough(DISPLACING);
             // Each copy needs a source, so their number can only about double at a time.
             if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
@@ -273,11 +424,11 @@ final class Replicator {
             Fill fill = null;
             if (isStarved && survey.holders(title) + filling < floor && (behind == null || filling > 0)) {
                 // A small portion is soon a source itself.
-                fill = recruit(at, title, cells, mayDisplace, false);
+                fill = recruit(isp, at, title, cells, mayDisplace, seed);
             } else if (behind != null) {
-                fill = order(behind, at, title, cells, mayDisplace, false);
+                fill = order(behind, at, title, cells, mayDisplace, seed);
             } else if ((wanted & cells) != 0 && (isFew || (census.load() < BUSY_LOAD && topUps >= 1))) {
-                fill = recruit(at, title, wanted & present, false, false);
+                fill = recruit(isp, at, title, wanted & present, false, seed);
                 topUps -= fill == null || isFew ? 0 : 1;
             }
             if (fill != null) {
@@ -291,31 +442,29 @@ final class Replicator {
         return !cold && watched && census.filling() >= Math.max(LEAST_FILLING, share * census.boxes());
     }
 
-    private static int filling(Progress shelf, int title) {
+    private static int filling(Progress shelf, int title, @Nullable Isp isp) {
         int count = 0;
         for (Fill fill : shelf.fills) {
-            count += (fill.cells & Shelf.titleCells(title)) == 0 ? 0 : 1;
+            count += (fill.cells() & Shelf.titleCells(title)) != 0 && (isp == null || isp.equals(fill.box().isp))
+                    ? 1
+                    : 0;
         }
         return count;
     }
 
-    private double due(int at) {
-        return census.cacheBytes() * Shelf.CACHE_SHARE * plan.weights[at];
+    private double due(int at, @Nullable Isp isp) {
+        return (isp == null ? census.cacheBytes() : isp.cacheBytes) * Shelf.CACHE_SHARE * plan.weights[at];
     }
 
     /** Finds a box with room for these cells, or if it may displace, any. Copies that are pressing go to the quicker ones. */
-    private @Nullable Fill recruit(int at, int title, int wanted, boolean displace, boolean seed) {
+    private @Nullable Fill recruit(@Nullable Isp isp, int at, int title, int wanted, boolean displace, boolean seed) {
         for (int sample = 0; sample < (displace ? 2 : 1) * RECRUIT_SAMPLES; sample++) {
-            Member box = roster.anyOne(random);
-            Member other = displace ? roster.anyOne(random) : null;
+            Member box = roster.anyOne(isp, random);
+            Member other = displace ? roster.anyOne(isp, random) : null;
             box = box != null && other != null && other.bytesPerS * other.stays > box.bytesPerS * box.stays
                     ? other
                     : box;
-            // A guest from a failed shard will leave again. A first copy must be where most others can reach it.
-            boolean suits = box != null
-                    && (census.boxes() < FEW_BOXES
-                            || (plan.region.choice(box.id, 0) == plan.shard
-                                    && ((wanted & ~survey.present) == 0 || box.candidates.router != Router.SYMMETRIC)));
+            boolean suits = box != null && plan.suits(box, (wanted & ~survey.present) != 0, census.boxes());
             Fill fill = suits ? order(box, at, title, wanted, sample >= RECRUIT_SAMPLES, seed) : null;
             if (fill != null) {
                 return fill;
@@ -325,7 +474,7 @@ final class Replicator {
     }
 
     private @Nullable Fill order(@Nullable Member box, int at, int title, int wanted, boolean displace, boolean seed) {
-        if (box == null || !survey.isIdle(box, nowUs)) {
+        if (box == null || !survey.isIdle(box, nowUs) || (!box.takesCuts && Shelf.cut(plan.shelves[at]) > 0)) {
             return null;
         }
         int held = index.cells(plan.shelves[at], box);
@@ -334,12 +483,16 @@ final class Replicator {
         if (portion == 0 || !(displace || plan.fits(at, portion, box.cacheBytes, box.usedBytes))) {
             return null;
         }
+        return send(new Fill(box, portion), at, displace, seed);
+    }
+
+    private Fill send(Fill fill, int at, boolean displace, boolean seed) {
         fills--;
         census.onFill();
         orderedUs = nowUs;
-        ShelfIndex.markFilling(box, plan.shelves[at], nowUs);
-        orders.fill(box, plan.shelves[at], portion, displace, seed, nowUs);
-        return new Fill(box, portion);
+        ShelfIndex.markFilling(fill.box(), plan.shelves[at], nowUs);
+        orders.fill(fill.box(), plan.shelves[at], fill.cells(), displace, seed, nowUs);
+        return fill;
     }
 
     private boolean isFilling(Member box, int at) {

@@ -83,9 +83,7 @@ final class Reputation {
             counters.increment(
                     outcome == Outcome.UNREACHABLE ? ShardCounter.unreachable(router) : ShardCounter.connected(router));
         }
-        if (isNews
-                && outcome != Outcome.UNREADABLE
-                && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
+        if (isNews && (box.lastReviewer != viewer || outcome == Outcome.CORRUPT && box.trust > 0.5f)) {
             box.lastReviewer = viewer;
             judge(box, outcome, review.bytesPerS(), weigh(viewer, outcome, nowUs), nowUs);
         }

@@ -1,8 +1,14 @@
 package hearthcast.core.scheduler;
 
 import hearthcast.core.guard.HomeTable;
+import hearthcast.core.isp.IspTable;
+import hearthcast.core.isp.Locality;
 import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +61,12 @@ final class Roster {
     /** When time alone next changes anything about the box. Never late, but may be early. */
     private long[] dueUs = new long[64];
 
+    /** Each box's {@link #side}. */
+    private int[] sides = new int[64];
+
+    private final Map<String, Isp> isps = new LinkedHashMap<>();
+    private IspTable table = IspTable.NONE;
+    private int ispNumbers;
     private int size;
 
     /** The mean time that a viewer's line takes for a byte. */
@@ -91,6 +103,100 @@ final class Roster {
     @Nullable
     Member anyOne(RandomGenerator random) {
         return size == 0 ? null : byIndex[random.nextInt(size)];
+    }
+
+    /** One of this ISP's boxes, or of all if it is null. */
+    @Nullable
+    Member anyOne(@Nullable Isp isp, RandomGenerator random) {
+        if (isp == null) {
+            return anyOne(random);
+        }
+        return isp.members.isEmpty() ? null : isp.members.get(random.nextInt(isp.members.size()));
+    }
+
+    IspTable table() {
+        return table;
+    }
+
+    /** Places all boxes anew if the table has changed, so that its marks hold from the next ask on. */
+    void follow(IspTable latest, long nowUs) {
+        if (!latest.equals(table)) {
+            table = latest;
+            for (int index = 0; index < size; index++) {
+                Member box = byIndex[index];
+                if (box != null) {
+                    place(box);
+                    rescore(box, nowUs);
+                }
+            }
+        }
+    }
+
+    /** Call after a change of the box's address. */
+    void place(Member box) {
+        box.candidates.place(table);
+        Locality locality = box.candidates.locality;
+        Isp isp = locality.lends() ? isps.computeIfAbsent(locality.isp(), name -> new Isp(name, ++ispNumbers)) : null;
+        if (!Objects.equals(isp, box.isp)) {
+            leaveIsp(box);
+            if (isp != null) {
+                isp.add(box);
+            }
+        }
+        sides[box.index] = side(box.candidates);
+    }
+
+    private void leaveIsp(Member box) {
+        Isp isp = box.isp;
+        if (isp != null) {
+            isp.remove(box);
+            if (isp.members.isEmpty()) {
+                isps.remove(isp.name);
+            }
+        }
+    }
+
+    /** Those that have boxes here. */
+    Collection<Isp> isps() {
+        return isps.values();
+    }
+
+    /** Null if the home's ISP has no boxes here. */
+    @Nullable
+    Isp ispOf(Candidates home) {
+        return isps.get(home.locality.isp());
+    }
+
+    /** The home's ISP if that is walled, and otherwise null. */
+    @Nullable
+    Isp wallOf(Candidates home) {
+        Isp isp = table.hasMarks() ? ispOf(home) : null;
+        return isp != null && isp.isWalled ? isp : null;
+    }
+
+    /** Whether any box here is of another ISP than this home. */
+    boolean hasOutsiders(Candidates home) {
+        return table.size() > 0 && isps.size() > (ispOf(home) == null ? 0 : 1);
+    }
+
+    /** The number of the home's ISP, or 0, above a bit that is set if it never crosses. A draw compares these, and reads no records. */
+    int side(Candidates home) {
+        Isp isp = ispOf(home);
+        return (isp == null ? 0 : isp.number << 1) | (home.locality.crosses() ? 0 : 1);
+    }
+
+    /** Whether the box is of the same ISP as a home with this side. */
+    boolean isInside(int index, int side) {
+        return (sides[index] ^ side) >>> 1 == 0;
+    }
+
+    boolean isOf(int index, Isp isp) {
+        return isInside(index, isp.number << 1);
+    }
+
+    /** Whether a mark keeps the box from a home with this side. */
+    boolean isBarred(int index, int side) {
+        return ((sides[index] | side) & 1) != 0 && !isInside(index, side);
     }
 
     long peek(long id) {
@@ -132,6 +238,7 @@ final class Roster {
             byIndex = Arrays.copyOf(byIndex, capacity);
             marks = Arrays.copyOf(marks, capacity);
             rooms = Arrays.copyOf(rooms, capacity);
+            sides = Arrays.copyOf(sides, capacity);
             dueUs = Arrays.copyOf(dueUs, capacity);
         }
         Member box = new Member(id, index);
@@ -141,6 +248,7 @@ final class Roster {
     }
 
     void remove(Member box) {
+        leaveIsp(box);
         places.put(box.id, 0);
         byIndex[box.index] = null;
         marks[box.index] = (marks[box.index] + 1) & GENERATION_MASK;
@@ -173,7 +281,7 @@ final class Roster {
     }
 
     boolean isUsable(Member box, long nowUs) {
-        return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST;
+        return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST && box.isp != null;
     }
 
     /** A viewer says how fast its line is. None is believed to be slower than a megabit. */

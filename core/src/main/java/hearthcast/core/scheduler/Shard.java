@@ -7,6 +7,8 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Topology;
 import hearthcast.core.guard.ReplayGuard;
+import hearthcast.core.isp.IspPair;
+import hearthcast.core.isp.Locality;
 import hearthcast.protocol.Batch;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.Env;
@@ -26,6 +28,7 @@ import hearthcast.protocol.message.HeraldDecoder;
 import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
 import hearthcast.protocol.message.ReportDecoder;
+import hearthcast.protocol.message.ResideEncoder;
 import hearthcast.protocol.message.StaleEncoder;
 import hearthcast.protocol.message.StockDecoder;
 import hearthcast.protocol.wire.Inbound;
@@ -33,6 +36,8 @@ import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -68,6 +73,7 @@ public final class Shard implements Node {
     private final RollCall rollCall;
     private final Reputation reputation;
     private final Census census;
+    private final IspTraffic traffic;
     private final ShelfIndex index;
     private final Central central;
     private final Crowds crowds;
@@ -75,13 +81,16 @@ public final class Shard implements Node {
     private final Channels channels;
     private final Runs runs;
     private final Replicator replicator;
+    private final Cutter cutter;
     private final Answers answers;
     private final Placer placer;
     private final ReplayGuard guard;
     private final LookAhead lookAhead;
     private final StandingQueue backlog = new StandingQueue();
+    private final FloodGate floods = new FloodGate();
 
     private final DrainedShards drained = new DrainedShards();
+    private final Viewership audience = new Viewership();
     private final Abroad abroad = new Abroad();
     private final LiveEdges edges;
     private final Question question = new Question();
@@ -94,11 +103,13 @@ public final class Shard implements Node {
     private final CapacityDecoder capacity = new CapacityDecoder();
     private final PublishedDecoder published = new PublishedDecoder();
     private final StaleEncoder stale = new StaleEncoder();
+    private final ResideEncoder reside = new ResideEncoder();
 
     private final LongHashSet otherVersions = new LongHashSet();
     private final long startedUs;
     private BitSet playedTitles = new BitSet();
     private ShelfPlan.@Nullable Draft draft;
+    private Hearing hearing = Hearing.NONE;
     private int place;
     private long nowUs;
     private long tickedUs;
@@ -119,6 +130,7 @@ public final class Shard implements Node {
         long salt = random.nextLong();
         link = new ServerLink(env, keys);
         roster = new Roster(salt);
+        roster.follow(directory.isps(), nowUs);
         guard = new ReplayGuard(salt);
         registry = new Registry(
                 link,
@@ -130,15 +142,35 @@ public final class Shard implements Node {
         rollCall = new RollCall(roster, registry, counters, crowds::relaysByLevel);
         reputation = new Reputation(link, roster, rollCall, counters);
         census = new Census(roster, counters);
+        traffic = new IspTraffic(roster, census);
         index = new ShelfIndex(roster);
+        cutter = new Cutter(census, index);
         lookAhead = new LookAhead(roster, index, guard);
         central = new Central(link);
 
         edges = new LiveEdges(directory);
         orders = new Orders(link, roster, index, crowds, edges, random, counters);
         replicator = new Replicator(
-                roster, index, census, random, orders, new ShelfPlan(Catalog.of(List.of()), ownRegion(), place));
-        runs = new Runs(index, census, crowds, orders);
+                roster,
+                index,
+                census,
+                audience,
+                random,
+                orders,
+                new ShelfPlan(Catalog.of(List.of()), ownRegion(), place, Cutting.NONE));
+        runs = new Runs(
+                index,
+                census,
+                audience,
+                crowds,
+                orders,
+                new Throngs(
+                        roster,
+                        census,
+                        central,
+                        crowds,
+                        orders,
+                        () -> ownRegion().shards().size()));
         channels = new Channels(
                 directory,
                 census,
@@ -150,6 +182,10 @@ public final class Shard implements Node {
         answers = new Answers(link, roster, counters, salt, () -> central.down() | drained.toPassOver(nowUs));
         placer = new Placer(
                 roster, new Shortlist(roster, keys, random), runs, channels, edges, central, answers, counters);
+    }
+
+    public void passWordsTo(Hearing listener) {
+        hearing = listener;
     }
 
     public Counters<ShardCounter> counters() {
@@ -178,6 +214,11 @@ public final class Shard implements Node {
         return played;
     }
 
+    /** The bytes that boxes have reported between each pair of ISPs since the last call. */
+    public Map<IspPair, Long> pollIspBytes() {
+        return traffic.poll();
+    }
+
     @Override
     public void expect(Batch batch) {
         backlog.onBatch(batch.waitedMs(), env.nowUs());
@@ -186,7 +227,11 @@ public final class Shard implements Node {
 
     @Override
     public void onDatagram(DirectBuffer datagram, int length, long from) {
-        if (backlog.sheds(datagram, length)) {
+        boolean isBackedUp = env.isBackedUp();
+        if (isBackedUp) {
+            floods.onBackedUp(env.nowUs());
+        }
+        if (backlog.sheds(datagram, length, isBackedUp)) {
             counters.increment(ShardCounter.ASKS_SHED);
             return;
         }
@@ -213,6 +258,9 @@ public final class Shard implements Node {
         tickedUs = nowUs;
         Topology topology = directory.topology();
         List<Long> shards = ownRegion().shards();
+        roster.follow(directory.isps(), nowUs);
+        audience.onTick(env.wallMs() / 1_000);
+        registry.setPeak(audience.peakS());
         registry.onTick(nowUs);
         census.onTick(nowUs);
         rollCall.onTick(elapsedUs, census.boxes(), placer.isCongested(), nowUs);
@@ -229,7 +277,10 @@ public final class Shard implements Node {
         channels.onTick(ownRegion(), place, nowUs);
         placer.lend(topology.peerUpload());
         placer.setMoving(drained.areBoxesMoving(nowUs));
-        placer.onTick(backlog.isShedding() || central.isQueued(nowUs), nowUs - startedUs < tuning.beatUs(), elapsedUs);
+        placer.onTick(
+                backlog.isShedding() || env.isBackedUp() || central.isQueued(nowUs),
+                nowUs - startedUs < tuning.beatUs(),
+                elapsedUs);
         runs.setUnsettled(isArriving() || nowUs - rollCall.rollUs() < SETTLING_US);
         replicate(elapsedUs);
         guard.onTick(nowUs);
@@ -246,7 +297,7 @@ public final class Shard implements Node {
             if ((Shelf.cells(shelf, directory.catalog()) & Shelf.titleCells(title)) != 0
                     && ownRegion().keeps(shelf, place)) {
                 shelves++;
-                int copies = replicator.copies(shelf, title, directory.catalog(), nowUs);
+                int copies = replicator.copies(shelf, title, directory.catalog());
                 heldShelves += copies >= Math.clamp(census.boxes(), 1, 2) ? 1 : 0;
                 leastCopies = Math.min(leastCopies, copies);
             }
@@ -277,7 +328,8 @@ public final class Shard implements Node {
                         box.trust,
                         box.stays,
                         box.candidates.router,
-                        Candidates.hasIpv6(box.candidates.kind()));
+                        Candidates.hasIpv6(box.candidates.kind()),
+                        roster.table().size() == 0 ? Optional.empty() : Optional.of(box.candidates.locality));
     }
 
     private boolean fromHome(Inbound inbound, int length) {
@@ -286,20 +338,31 @@ public final class Shard implements Node {
                 otherVersions.add(inbound.home());
             }
             return true;
+        } else if (floods.drops(inbound.home(), inbound.type(), nowUs)) {
+            counters.increment(
+                    inbound.type() == AskDecoder.TEMPLATE_ID
+                            ? ShardCounter.ASKS_OVER_LIMIT
+                            : ShardCounter.DATAGRAMS_REPLAYED);
+            return true;
         }
         switch (inbound.type()) {
             case AskDecoder.TEMPLATE_ID -> {
                 if (length < Sizes.answerBytes(0)) {
                     return false;
                 }
-                onAsk(inbound.home(), inbound.read(ask), length);
+                onAsk(inbound.home(), inbound.read(ask, Question.LEAST_BLOCK_BYTES), length);
             }
             case BeatDecoder.TEMPLATE_ID -> {
-                Member box = registry.onBeat(inbound.read(beat), nowUs);
+                Member box = registry.onBeat(inbound.read(beat, BeatDecoder.awayPercentEncodingOffset()), nowUs);
                 if (box != null) {
                     census.onBeat(box);
                     crowds.onBeat(box, beat, nowUs);
                     channels.onBeat(box, nowUs);
+                    traffic.onBeat(box, beat);
+                    if (hearing.wants(box.candidates.address)) {
+                        hearing.hear(box.id, box.candidates.address, Hearing.wordsOf(beat));
+                    }
+                    tellRegion(box.id, box.candidates.locality);
                 }
             }
             case ReportDecoder.TEMPLATE_ID ->
@@ -307,10 +370,17 @@ public final class Shard implements Node {
             case HelloDecoder.TEMPLATE_ID -> {
                 if (length < Sizes.HELLO_BYTES) {
                     return false;
+                } else if (env.isBackedUp()) {
+                    // Welcomes would otherwise take all the room, and every ask would be shed.
+                    return true;
                 }
-                registry.onHello(inbound.read(hello), HomeId.region(inbound.home()) == region, nowUs);
+                registry.onHello(
+                        inbound.read(hello),
+                        isLocal(inbound.home(), roster.table().place(link.sender())),
+                        nowUs);
             }
-            case JoinDecoder.TEMPLATE_ID -> registry.onJoin(inbound.read(join), nowUs);
+            case JoinDecoder.TEMPLATE_ID ->
+                registry.onJoin(inbound.read(join, JoinDecoder.cutsEncodingOffset()), nowUs);
             case StockDecoder.TEMPLATE_ID -> {
                 Member box = registry.member(inbound.read(stock).term());
                 if (box != null && !index.onStock(box, stock, directory.catalog(), nowUs)) {
@@ -326,7 +396,9 @@ public final class Shard implements Node {
 
     private boolean fromServer(Inbound inbound) {
         switch (inbound.type()) {
-            case CapacityDecoder.TEMPLATE_ID -> central.onCapacity(inbound.read(capacity), backlog.isEmpty(), nowUs);
+            case CapacityDecoder.TEMPLATE_ID ->
+                central.onCapacity(
+                        inbound.read(capacity, CapacityDecoder.reservesEncodingOffset()), backlog.isEmpty(), nowUs);
             case PublishedDecoder.TEMPLATE_ID -> edges.onPublished(inbound.read(published), this::onNewSegment, nowUs);
             case HeraldDecoder.TEMPLATE_ID ->
                 edges.onHerald(
@@ -358,12 +430,21 @@ public final class Shard implements Node {
         }
         counters.increment(ShardCounter.ASKS);
         question.read(message, length, link, nowUs);
+        census.onAsk(question);
+        question.candidates.place(roster.table());
+        question.wall = roster.wallOf(question.candidates);
+        question.ispTag = traffic.tag(question.candidates);
         AskDecoder.ReviewsDecoder reviews = message.reviews();
         for (int left = Sizes.MAX_REVIEWS; left > 0 && reviews.hasNext(); left--) {
             reputation.onReview(reviews.next().review(), nowUs);
         }
-        Abroad.Link inboundLink = HomeId.region(home) == region ? null : abroad.to(HomeId.region(home));
-        boolean welcome = HomeId.region(home) == region || (inboundLink != null && inboundLink.exists());
+        Locality where = question.candidates.locality;
+        if (question.first && question.fresh) {
+            tellRegion(home, where);
+        }
+        boolean isLocal = isLocal(home, where);
+        Abroad.Link inboundLink = isLocal ? null : abroad.to(regionOf(home, where));
+        boolean welcome = isLocal || (inboundLink != null && inboundLink.exists());
         Reel reel = welcome ? Reel.named(directory.catalog(), question.segment) : null;
         if (reel != null && !question.forCopy) {
             playedTitles.set(reel.title().id());
@@ -377,6 +458,22 @@ public final class Shard implements Node {
         placer.place(question, reel, inboundLink, Pass.ofCopy(region, place, runs.isCold()));
     }
 
+    private static int regionOf(long home, Locality where) {
+        return where.region() == Locality.NO_REGION ? HomeId.region(home) : where.region();
+    }
+
+    /** A home stays welcome where it enrolled, since it starts there, and one before 0.7.0 never moves. */
+    private boolean isLocal(long home, Locality where) {
+        return HomeId.region(home) == region || where.region() == region;
+    }
+
+    /** Tells the sender where the table puts it, unless it enrolled here and belongs here. */
+    private void tellRegion(long home, Locality where) {
+        if (roster.table().size() > 0 && (HomeId.region(home) != region || regionOf(home, where) != region)) {
+            link.reply(link.begin(reside).region((short) regionOf(home, where)));
+        }
+    }
+
     /** After a restart, boxes come back over one round of beats. */
     private boolean isArriving() {
         return nowUs - startedUs < 2L * tuning.beatUs() && registry.strangerRejoinedUs() >= startedUs;
@@ -384,11 +481,17 @@ public final class Shard implements Node {
 
     private void replicate(long elapsedUs) {
         ShelfPlan plan = replicator.plan();
+        boolean settled =
+                directory.topology().peerUpload() && !isArriving() && !placer.isCongested() && !census.isGrowing();
+        if (settled && !census.isOutage()) {
+            cutter.review(plan, nowUs);
+        }
         if (draft == null
                 && (!plan.catalog.equals(directory.catalog())
                         || plan.shard != place
+                        || !plan.cutting.equals(cutter.cutting())
                         || !plan.region.equals(ownRegion()))) {
-            draft = new ShelfPlan.Draft(directory.catalog(), ownRegion(), place);
+            draft = new ShelfPlan.Draft(directory.catalog(), ownRegion(), place, cutter.cutting());
         }
         if (draft != null && draft.advance(TITLES_PER_TICK)) {
             int regions = directory.topology().regions().size();
@@ -399,8 +502,7 @@ public final class Shard implements Node {
                             && ownRegion().choice(shelf, 0) == place);
             draft = null;
         }
-        boolean settled =
-                directory.topology().peerUpload() && !isArriving() && !placer.isCongested() && !census.isGrowing();
+        settled &= replicator.plan().cutting.equals(cutter.cutting());
         replicator.onTick(elapsedUs, settled, runs.isCold(), nowUs - watchedUs < WATCHED_US, nowUs);
     }
 
@@ -408,6 +510,8 @@ public final class Shard implements Node {
         counters.set(ShardCounter.NOW_RELAYS, crowds.relays(_ -> true));
         counters.set(ShardCounter.NOW_CENTRAL_BYTES_PER_S, central.bytesPerS());
         counters.set(ShardCounter.NOW_SHORTAGE, placer.isShortage() ? 1 : 0);
+        counters.set(ShardCounter.NOW_OLD_HOMES, census.hasOldHomes() ? 1 : 0);
+        counters.set(ShardCounter.NOW_SLIVERS_ABOVE_KBPS, cutter.mayCutAboveKbps());
 
         if (nowUs >= countStrangersUs || otherVersions.size() > counters.get(ShardCounter.NOW_HOMES_OTHER_VERSION)) {
             counters.set(ShardCounter.NOW_HOMES_OTHER_VERSION, otherVersions.size());

@@ -55,6 +55,8 @@ public enum ShardCounter {
     NOW_LEASED_SLOTS,
     NOW_RELAYS,
     NOW_CENTRAL_BYTES_PER_S,
+    NOW_OLD_HOMES,
+    NOW_SLIVERS_ABOVE_KBPS,
     NOW_SHORTAGE;
 
     private static final ShardCounter[] ALL = values();

@@ -18,8 +18,10 @@ final class ShelfIndex {
     private final Roster roster;
     private final Holders none = new Holders();
 
-    /** By {@link Shelf#ordinal}. Title ids count up from 0, and so do those. */
-    private Holders[] byShelf = {};
+    /** By {@link Shelf#cut} and {@link Shelf#ordinal}. Title ids count up from 0, and so do those. */
+    private final Holders[][] byShelf = new Holders[Shelf.CUTS][0];
+
+    private boolean slivered;
 
     ShelfIndex(Roster roster) {
         this.roster = roster;
@@ -36,7 +38,15 @@ final class ShelfIndex {
     }
 
     Holders holders(int shelf) {
-        return Shelf.isId(shelf) && Shelf.ordinal(shelf) < byShelf.length ? byShelf[Shelf.ordinal(shelf)] : none;
+        int cut = Shelf.cut(shelf);
+        return cut < Shelf.CUTS && Shelf.ordinal(shelf) < byShelf[cut].length
+                ? byShelf[cut][Shelf.ordinal(shelf)]
+                : none;
+    }
+
+    /** Whether any box has ever listed a sliver. */
+    boolean hasSlivers() {
+        return slivered;
     }
 
     /** The box that an entry names, or null if the entry is out of date. */
@@ -54,14 +64,21 @@ final class ShelfIndex {
 
     /** Returns false for a list that is late or repeated. */
     boolean onStock(Member box, StockDecoder stock, Catalog catalog, long nowUs) {
-        if (stock.sequence() <= box.stockSequence) {
+        boolean isChange = stock.page() < 0;
+        // A list's pages leave together, and may come in any order. It goes by the sequence number of its first.
+        int list = isChange ? 0 : stock.sequence() - stock.page();
+        boolean beginsList = list > box.stockSequence;
+        boolean isOvertaken = stock.sequence() <= box.stockSequence;
+        if (isOvertaken && (isChange || list != box.list || (box.pagesHeard >>> stock.page() & 1) != 0)) {
             return false;
         }
-        box.stockSequence = stock.sequence();
+        box.list = list;
+        box.pagesHeard = (beginsList ? 0 : box.pagesHeard) | 1L << stock.page();
+        box.stockSequence = Math.max(box.stockSequence, stock.sequence());
         box.usedBytes = stock.usedBytes();
         box.roomBytes = box.copies.isEmpty() ? box.cacheBytes * 49 / 50 - box.usedBytes : box.roomBytes;
         box.fillingUntilUs = stock.idle() != 0 ? 0 : nowUs + FILL_PATIENCE_US;
-        if (stock.page() == 0) {
+        if (beginsList) {
             if (box.shelves > 0) {
                 roster.nextGeneration(box);
             }
@@ -69,9 +86,8 @@ final class ShelfIndex {
             box.shelves = 0;
             box.lastListed = -1;
         }
-        boolean isChange = stock.page() < 0;
         for (StockDecoder.ShelvesDecoder holding : stock.shelves()) {
-            if (isChange) {
+            if (isChange || isOvertaken) {
                 drop(box, holding.shelf());
             } else if (holding.shelf() <= box.lastListed) {
                 // A list rises, so that no shelf is in it twice.
@@ -81,6 +97,12 @@ final class ShelfIndex {
             add(box, holding.shelf(), holding.cells(), catalog);
         }
         return true;
+    }
+
+    /** Notes what the box now has of one shelf. */
+    void set(Member box, int shelf, int cells, Catalog catalog) {
+        drop(box, shelf);
+        add(box, shelf, cells, catalog);
     }
 
     /** Drops the entries that are out of date from so many slots. */
@@ -114,13 +136,15 @@ final class ShelfIndex {
         if (holders == none) {
 
             int ordinal = Shelf.ordinal(shelf);
-            int known = byShelf.length;
+            int cut = Shelf.cut(shelf);
+            int known = byShelf[cut].length;
             if (ordinal >= known) {
-                byShelf = Arrays.copyOf(byShelf, ordinal + 1 + ordinal / 8);
-                Arrays.fill(byShelf, known, byShelf.length, none);
+                byShelf[cut] = Arrays.copyOf(byShelf[cut], ordinal + 1 + ordinal / 8);
+                Arrays.fill(byShelf[cut], known, byShelf[cut].length, none);
             }
             holders = new Holders();
-            byShelf[ordinal] = holders;
+            byShelf[cut][ordinal] = holders;
+            slivered |= cut > 0;
         }
         if (holders.isFull() && seemsStale(holders)) {
             purge(holders, 0, holders.slots.length);

@@ -5,12 +5,16 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.protocol.message.Router;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.stream.DoubleStream;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shelves that one shard keeps, and how many copies each should have of its boxes' space: half alike, which gives every
@@ -19,23 +23,74 @@ import java.util.stream.LongStream;
 final class ShelfPlan {
     private static final double BY_DEMAND = 0.5;
 
+    /** A shard with fewer boxes cannot be choosy. */
+    static final int FEW_BOXES = 20;
+
     /** A box takes at most this share of its cache from one shelf, unless one title's part is more. */
-    private static final int PORTIONS = 8;
+    static final int PORTIONS = 8;
+
+    /** A shard with room for fewer copies than this fetches no first copy of a middle rung, unless this share of its viewers needs it. */
+    static final double COPIES_FOR_MIDDLES = 3;
+
+    private static final double NARROW_SHARE = 0.02;
+
+    /** One shelf's cells in detail. {@code sizes} and {@code rates} are by the number of a cell's bit. */
+    static final class Cells {
+        private final long[] sizes = new long[Integer.SIZE];
+        private final float[] rates = new float[Integer.SIZE];
+
+        Cells(int shelf, int cells, Catalog catalog) {
+            for (int rest = cells; rest != 0; rest &= rest - 1) {
+                int cell = Integer.numberOfTrailingZeros(rest);
+                sizes[cell] = Shelf.bytes(shelf, 1 << cell, catalog);
+                rates[cell] = 1e3f * (float) sizes[cell] / (float) Shelf.playsMs(shelf, 1 << cell, catalog);
+            }
+        }
+
+        long bytes(int cells) {
+            long sum = 0;
+            for (int rest = cells; rest != 0; rest &= rest - 1) {
+                sum += sizes[Integer.numberOfTrailingZeros(rest)];
+            }
+            return sum;
+        }
+
+        double bytesPerS(int cells) {
+            double sum = 0;
+            for (int rest = cells; rest != 0; rest &= rest - 1) {
+                sum += rates[Integer.numberOfTrailingZeros(rest)];
+            }
+            return sum;
+        }
+    }
 
     final Catalog catalog;
     final Region region;
     final int shard;
+    final Cutting cutting;
+
+    /** Of all on-demand titles, kept here or not: their size, and each {@link Cutting#kbps}. */
+    final double catalogBytes;
+
+    final NavigableSet<Integer> titleKbps;
 
     /** Rising. */
     final int[] shelves;
 
     final int[] cells;
     final long[] bytes;
+    final double allBytes;
+
+    /** See {@link Shelf#middles}. */
+    final int[] middles;
 
     /** Copies for each byte of space. */
     final double[] weights;
 
     private final double meanPopularity;
+    private final @Nullable Cells[] details;
+
+    private record Entry(int shelf, int cells, int middles, long bytes, double demand, double share) {}
 
     /** A plan in the making. That of a large catalogue takes a tenth of a second, so a shard makes it a little at a time. */
     static final class Draft {
@@ -43,14 +98,15 @@ final class ShelfPlan {
         private final Region region;
         private final int shard;
         private final List<Title> titles;
-        private final IntStream.Builder shelves = IntStream.builder();
-        private final IntStream.Builder cells = IntStream.builder();
-        private final LongStream.Builder bytes = LongStream.builder();
-        private final DoubleStream.Builder demands = DoubleStream.builder();
+        private final Cutting cutting;
+        private final List<Entry> entries = new ArrayList<>();
+        private final NavigableSet<Integer> titleKbps = new TreeSet<>();
+        private double catalogBytes;
         private final DoubleSummaryStatistics popularity = new DoubleSummaryStatistics();
         private int next;
 
-        Draft(Catalog catalog, Region region, int shard) {
+        Draft(Catalog catalog, Region region, int shard, Cutting cutting) {
+            this.cutting = cutting;
             this.catalog = catalog;
             this.region = region;
             this.shard = shard;
@@ -68,6 +124,8 @@ final class ShelfPlan {
                     if (!title.live()) {
                         demand += title.popularity();
                         popularity.accept(title.popularity());
+                        titleKbps.add(Cutting.kbps(title));
+                        catalogBytes += Cutting.bytes(title);
                     }
                     for (Track track : title.tracks()) {
                         allBytes += (double) track.segmentBytes() * track.segments();
@@ -83,17 +141,27 @@ final class ShelfPlan {
                 int mask = region.keeps(shelf, shard) ? Shelf.cells(shelf, catalog) : 0;
                 if (mask != 0) {
                     long size = Shelf.bytes(shelf, -1, catalog);
-                    shelves.add(shelf);
-                    cells.add(mask);
-                    bytes.add(size);
-                    demands.add(demand * (double) size / Math.max(1, allBytes));
+                    double own = demand * (double) size / Math.max(1, allBytes);
+                    cutting.divide(
+                            shelf,
+                            mask,
+                            catalog,
+                            region,
+                            shard,
+                            (id, cells, share) -> entries.add(new Entry(
+                                    id,
+                                    cells,
+                                    cells & Shelf.middles(id, catalog),
+                                    Shelf.bytes(id, cells, catalog),
+                                    own,
+                                    share)));
                 }
             }
         }
     }
 
-    ShelfPlan(Catalog catalog, Region region, int shard) {
-        this(new Draft(catalog, region, shard));
+    ShelfPlan(Catalog catalog, Region region, int shard, Cutting cutting) {
+        this(new Draft(catalog, region, shard, cutting));
     }
 
     /** Finishes the draft, and uses it up. */
@@ -102,18 +170,57 @@ final class ShelfPlan {
         catalog = draft.catalog;
         region = draft.region;
         shard = draft.shard;
-        shelves = draft.shelves.build().toArray();
-        cells = draft.cells.build().toArray();
-        bytes = draft.bytes.build().toArray();
-        double[] demands = draft.demands.build().toArray();
+        cutting = draft.cutting;
+        catalogBytes = draft.catalogBytes;
+        titleKbps = draft.titleKbps;
+        List<Entry> entries = draft.entries;
+        entries.sort(Comparator.comparingInt(Entry::shelf));
+        shelves = entries.stream().mapToInt(Entry::shelf).toArray();
+        cells = entries.stream().mapToInt(Entry::cells).toArray();
+        bytes = entries.stream().mapToLong(Entry::bytes).toArray();
+        allBytes = (double) Arrays.stream(bytes).sum();
+        middles = entries.stream().mapToInt(Entry::middles).toArray();
+        details = new Cells[shelves.length];
+        double[] demands = entries.stream().mapToDouble(Entry::demand).toArray();
         double meanDemand = Arrays.stream(demands).average().orElse(0);
         meanPopularity = draft.popularity.getAverage();
         weights = new double[shelves.length];
         Arrays.setAll(weights, at -> 1 - BY_DEMAND + BY_DEMAND * (meanDemand > 0 ? demands[at] / meanDemand : 1));
+        Arrays.setAll(weights, at -> weights[at] * entries.get(at).share);
         double weighted = IntStream.range(0, shelves.length)
                 .mapToDouble(at -> weights[at] * (double) bytes[at])
                 .sum();
         Arrays.setAll(weights, at -> weights[at] / weighted);
+    }
+
+    /** How many times caches of this size in all hold its shelves. */
+    double copies(double cacheBytes) {
+        return cacheBytes * Shelf.CACHE_SHARE / allBytes;
+    }
+
+    /** Worked out when first needed, since only a shard that rations does. */
+    Cells cellsOf(int at) {
+        Cells known = details[at];
+        if (known == null) {
+            known = new Cells(shelves[at], cells[at], catalog);
+            details[at] = known;
+        }
+        return known;
+    }
+
+    /** The cells that are worth a first copy. */
+    int seeded(int at, boolean withMiddles, Viewership audience) {
+        int seeded = withMiddles ? -1 : ~middles[at];
+        for (int tier = 1; tier < Shelf.TIERS; tier++) {
+            seeded |= audience.narrowShare(tier) > NARROW_SHARE ? Shelf.tierCells(tier) : 0;
+        }
+        return cells[at] & seeded;
+    }
+
+    /** A guest from a failed shard will leave again. A first copy must be where most others can reach it. */
+    boolean suits(Member box, boolean isFirstCopy, int boxes) {
+        return boxes < FEW_BOXES
+                || (region.choice(box.id, 0) == shard && !(isFirstCopy && box.candidates.router == Router.SYMMETRIC));
     }
 
     /** Whether a cache of this size takes the shelf title by title. */

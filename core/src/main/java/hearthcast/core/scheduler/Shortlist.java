@@ -3,6 +3,7 @@ package hearthcast.core.scheduler;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.Sizes;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The boxes for one answer: a draw, weighted by score, from a sample of those that the asker can connect to. Drawing keeps
@@ -17,6 +19,8 @@ import java.util.stream.IntStream;
  *
  * <p>A mark is near enough the logarithm of its score, so adding Gumbel noise to each and keeping the highest is a weighted
  * draw without replacement.
+ *
+ * <p>Boxes of other ISPs, <em>outsiders</em>, only fill the places that the asker's own ISP leaves.
  */
 final class Shortlist {
     private static final int MOST_LOOKED_AT = 192;
@@ -36,10 +40,26 @@ final class Shortlist {
     /** And for this long after it was ordered, a copy that may have nothing yet. */
     private static final long WARMING_US = 2_500_000;
 
+    private static final long HAND_WARMING_US = 1_500_000;
     private static final int WARMING = -4 * OCTAVE;
 
     /** And for each child of a relay, whose pushes go before viewers. */
     private static final int PER_CHILD = -OCTAVE / 4;
+
+    /** And for an outsider: more than all else together. */
+    private static final int OUTSIDER = -64 * OCTAVE;
+
+    /** So many outsiders are passed over in search of the asker's own, which finds a full list for an ISP with 1% of the boxes. */
+    private static final int MOST_PASSED = 1_024;
+
+    /** A home that takes outsiders for equals gets them only to make up so many, which is one more than it needs. If half are its own, it tries the shelf's other shard first. */
+    private static final int LEAST_LIST = 5;
+
+    /** And for the leader of a hand, which its whole tree waits for, unless a copy is starving. */
+    private static final int LEADER = -16 * OCTAVE;
+
+    /** A hand's copies are listed by age, and a throng's are mostly new. Steps of this prime make a sample of all ages. */
+    private static final int STRIDE = 7_919;
 
     private static final int UNREACHABLE = Integer.MIN_VALUE;
 
@@ -79,6 +99,13 @@ final class Shortlist {
     private int from;
     private int until;
 
+    /** Whether there are outsiders at all, whether they come second, the asker's {@link Roster#side}, and how many more of them the sample takes. */
+    private boolean mixed;
+
+    private boolean prefersOwn;
+    private int side;
+    private int outsiderSamples;
+
     /** Keeps the loads that only fetch memory early from being optimised away; see {@link LookAhead}. */
     @SuppressWarnings("UnusedVariable")
     private long fetched;
@@ -101,6 +128,10 @@ final class Shortlist {
 
     void begin(Question next) {
         ask = next;
+        mixed = roster.hasOutsiders(ask.candidates);
+        side = mixed ? roster.side(ask.candidates) : 0;
+        Isp own = mixed && ask.hasFoundBoxesFull() ? roster.ispOf(ask.candidates) : null;
+        prefersOwn = mixed && (own == null || !own.isStrained);
         size = 0;
         for (avoidedCount = 0; avoidedCount < ask.avoided; avoidedCount++) {
             avoided[avoidedCount] = roster.indexOf(ask.avoid[avoidedCount]);
@@ -116,34 +147,75 @@ final class Shortlist {
     void beginDraw(int count) {
         from = size;
         until = Math.min(ask.room, size + count);
+        outsiderSamples = SAMPLE_TIMES * count;
+    }
+
+    /** Empties the draw. */
+    void beginAgain() {
+        size = from;
+    }
+
+    /** The asker's ISP, if it has boxes here, and those of others are only its second choice. */
+    @Nullable
+    Isp ispAmongOthers() {
+        return prefersOwn ? roster.ispOf(ask.candidates) : null;
+    }
+
+    /** How many in the draw are of the asker's ISP. They come first. */
+    int insiders() {
+        int end = size;
+        while (end > from && isOutsider(indexes[end - 1])) {
+            end--;
+        }
+        return end - from;
+    }
+
+    /** Takes the outsiders out of a draw that has so many others. A viewer would use a relay whenever that had a segment first. */
+    void spareOutsiders(int enough) {
+        size = prefersOwn && insiders() >= enough ? from + insiders() : size;
     }
 
     /** Offers a sample of a shelf's holders to the draw. */
     void sample(Holders shelf, Reel reel, int rung) {
-        int low = reel.cell(0);
-        int wished = reel.cell(rung);
-        int samples = SAMPLE_TIMES * Math.max(2, until - from);
-        int looked = 0;
         holders = 0;
         lowBytesPerS = 0;
         wishedBytesPerS = 0;
         held = false;
+        sampleCells(shelf, reel.cell(0), reel.cell(rung), rung);
+    }
+
+    /** Then the same for the shelf of a cut title's light tracks, whose cells leave out any rung that suits slivers. */
+    void sampleLight(Holders shelf, Reel reel, int rung) {
+        if (shelf.size > 0 && !reel.suitsSlivers(0)) {
+            sampleCells(shelf, reel.cell(0), reel.suitsSlivers(rung) ? 0 : reel.cell(rung), rung);
+        }
+    }
+
+    private void sampleCells(Holders shelf, int low, int wished, int rung) {
+        int samples = SAMPLE_TIMES * Math.max(2, until - from);
+        int looked = 0;
+        int passed = 0;
+        outsiderSamples = samples;
+        int found = 0;
+        double lowSum = 0;
+        double wishedSum = 0;
         int at = shelf.drawn(random.nextInt());
         for (int next = Math.min(shelf.slots.length, at + 2 * samples) - 1; next >= at; next--) {
             fetched += roster.mark(Holders.box(shelf.slots[next]));
         }
-        for (; looked < Math.min(shelf.size, MOST_LOOKED_AT) && samples > 0; at = shelf.next(at)) {
+        for (; looked < Math.min(shelf.size, MOST_LOOKED_AT + passed) && samples > 0; at = shelf.next(at)) {
             long entry = shelf.slots[at];
             looked += entry == 0 ? 0 : 1;
             int mark = roster.mark(Holders.box(entry));
             int cells = Holders.cells(entry);
+            passed += entry != 0 && passed < MOST_PASSED && isOutsider(Holders.box(entry)) ? 1 : 0;
             if ((cells & low) != 0 && Holders.isCurrent(entry, mark)) {
                 boolean hasWished = (cells & wished) != 0;
-                float score = Float.intBitsToFloat(mark & ~Roster.NO_SCORE);
+                float score = isBarred(Holders.box(entry)) ? 0 : Float.intBitsToFloat(mark & ~Roster.NO_SCORE);
                 held |= hasWished;
-                holders += score > 0 ? 1 : 0;
-                lowBytesPerS += score;
-                wishedBytesPerS += hasWished ? score : 0;
+                found += score > 0 ? 1 : 0;
+                lowSum += score;
+                wishedSum += hasWished ? score : 0;
                 samples -= (hasWished || !ask.upper)
                                 && offer(
                                         Holders.box(entry),
@@ -156,9 +228,51 @@ final class Shortlist {
             }
         }
         double scale = (double) shelf.size / Math.max(1, looked);
-        holders *= scale;
-        lowBytesPerS *= scale;
-        wishedBytesPerS *= scale;
+        holders += found * scale;
+        lowBytesPerS += lowSum * scale;
+        wishedBytesPerS += wishedSum * scale;
+    }
+
+    /** Adds up the holders of a cell, from a sample, and offers none. */
+    void count(Holders shelf, int cell) {
+        holders = 0;
+        wishedBytesPerS = 0;
+        held = false;
+        int looked = 0;
+        for (int at = 0; looked < Math.min(shelf.size, FEW); at = shelf.next(at)) {
+            long entry = shelf.slots[at];
+            looked += entry == 0 ? 0 : 1;
+            int mark = roster.mark(Holders.box(entry));
+            if ((Holders.cells(entry) & cell) != 0 && Holders.isCurrent(entry, mark)) {
+                float score = isBarred(Holders.box(entry)) ? 0 : Float.intBitsToFloat(mark & ~Roster.NO_SCORE);
+                held = true;
+                holders += score > 0 ? 1 : 0;
+                wishedBytesPerS += score;
+            }
+        }
+        holders *= (double) shelf.size / Math.max(1, looked);
+        wishedBytesPerS *= (double) shelf.size / Math.max(1, looked);
+    }
+
+    /** Offers a sample of the holders of one cell of a sliver's shelf to the draw, and of its copies. Returns how many were usable. */
+    int sampleSliver(Holders shelf, int cell, List<Carried> copies, int sliver) {
+        int usable = 0;
+        outsiderSamples = SAMPLE_TIMES;
+        int at = shelf.drawn(random.nextInt());
+        for (int left = Math.min(shelf.size, MOST_LOOKED_AT); left > 0 && usable < SAMPLE_TIMES; at = shelf.next(at)) {
+            long entry = shelf.slots[at];
+            int box = Holders.box(entry);
+            left -= entry == 0 ? 0 : 1;
+            if ((Holders.cells(entry) & cell) != 0 && Holders.isCurrent(entry, roster.mark(box))) {
+                usable += offer(box, 0, Sizes.SHELVED_SLIVER + sliver, -1, shelf.size) ? 1 : 0;
+            }
+        }
+        int first = copies.isEmpty() ? 0 : random.nextInt(copies.size());
+        for (int nth = 0; nth < Math.min(copies.size(), MOST_LOOKED_AT) && usable < 2 * SAMPLE_TIMES; nth++) {
+            Carried copy = copies.get((first + nth) % copies.size());
+            usable += !copy.gone && offer(copy.index, 0, Sizes.SHELVED_SLIVER + sliver, -1, copies.size()) ? 1 : 0;
+        }
+        return usable;
     }
 
     /** Offers a sample of these copies to the draw. */
@@ -166,13 +280,18 @@ final class Shortlist {
         int samples = SAMPLE_TIMES * Math.max(2, until - from);
         int at = copies.isEmpty() ? 0 : random.nextInt(copies.size());
         fetch(copies, at, Math.min(copies.size() - at, Math.min(MOST_LOOKED_AT, samples + samples / 2)));
-        for (int left = Math.min(copies.size(), MOST_LOOKED_AT); left > 0 && samples > 0; left--) {
+        outsiderSamples = samples;
+        for (int looked = 0, passed = 0;
+                looked < Math.min(copies.size(), MOST_LOOKED_AT + passed) && samples > 0;
+                looked++) {
             Carried copy = copies.get(at);
-            at = at + 1 == copies.size() ? 0 : at + 1;
+            passed += passed < MOST_PASSED && isOutsider(copy.index) ? 1 : 0;
+            boolean isRelay = copy.crowd.reel.isLive();
+            at = (at + (isRelay || copy.stripe == -1 || copies.size() % STRIDE == 0 ? 1 : STRIDE)) % copies.size();
             samples -= !copy.gone
                             && !copy.retired
                             && (copy.rung >= rung || !ask.upper)
-                            && offer(copy.index, bonus(copy, rung), 0, copy.stripe, copies.size())
+                            && offer(copy.index, bonus(copy, rung), 0, isRelay ? copy.stripe : -1, copies.size())
                     ? 1
                     : 0;
         }
@@ -186,6 +305,10 @@ final class Shortlist {
             if (box == null || !suits(box)) {
                 move(--size, at);
             }
+        }
+        if (prefersOwn && ask.outsiders == Outsiders.EQUALS) {
+            int most = ask.fresh && insiders() >= LEAST_LIST / 2 ? 0 : LEAST_LIST;
+            size = Math.min(size, from + Math.max(insiders(), most));
         }
         return size - from;
     }
@@ -202,8 +325,16 @@ final class Shortlist {
 
     /** Names a box that has just been ordered to copy, if the answer has room. */
     void add(Member box, int stripe) {
+        add(box, 0, stripe);
+    }
+
+    void addSliver(Member box, int sliver) {
+        add(box, Sizes.SHELVED_SLIVER + sliver, -1);
+    }
+
+    private void add(Member box, int rungs, int stripe) {
         if (size < ask.room && !isListed(box.index) && suits(box)) {
-            put(size++, box.index, 0, 0, stripe);
+            put(size++, box.index, 0, rungs, stripe);
         }
     }
 
@@ -240,15 +371,39 @@ final class Shortlist {
     /** A crowd's boxes would otherwise be named as often as each other, and the oldest would have by far the most guests. */
     private int bonus(Carried copy, int rung) {
         int room = (roster.room(copy.index) - Float.floatToRawIntBits(1e5f)) * 2;
-        boolean warming = ask.nowUs - copy.sinceUs < WARMING_US;
+        boolean warming = ask.nowUs - copy.sinceUs
+                < (copy.stripe == -1 || copy.crowd.reel.isLive() ? WARMING_US : HAND_WARMING_US);
         return Math.clamp(room, -8 * OCTAVE, 8 * OCTAVE)
                 + (copy.rung >= rung ? 0 : LOWER_RUNGS)
                 + (warming ? WARMING : 0)
+                + (copy.root && copy.places != Carried.UNPLACED && !(ask.forCopy && ask.connected > 0) ? LEADER : 0)
                 + Math.min(copy.children, 8) * PER_CHILD;
     }
 
-    /** Returns whether the box was usable. */
+    /** Returns whether the box was usable, and of the asker's ISP. */
     private boolean offer(int index, int bonus, int rungs, int stripe, int among) {
+        if (isBarred(index)) {
+            return false;
+        } else if (!isOutsider(index)) {
+            return enter(index, bonus, rungs, stripe, among);
+        }
+        if (outsiderSamples > 0 && ask.outsiders != Outsiders.UNWANTED) {
+            outsiderSamples -= enter(index, bonus + OUTSIDER, rungs, stripe, among) ? 1 : 0;
+        }
+        return false;
+    }
+
+    /** Whether it is to be treated as one. */
+    private boolean isOutsider(int index) {
+        return prefersOwn && !roster.isInside(index, side);
+    }
+
+    private boolean isBarred(int index) {
+        return mixed && roster.isBarred(index, side);
+    }
+
+    /** Returns whether the box was usable. */
+    private boolean enter(int index, int bonus, int rungs, int stripe, int among) {
         int mark = roster.mark(index);
         int pairing = PAIRING[ask.candidates.kind() * Candidates.KINDS + Roster.kind(mark)];
         pairing = pairing == UNREACHABLE && among <= FEW && isNextDoor(index) ? 0 : pairing;
@@ -273,6 +428,7 @@ final class Shortlist {
 
     private boolean suits(Member box) {
         return box.id != ask.home
+                && box.candidates.locality.lends()
                 && box.candidates.canConnectTo(ask.candidates)
                 && roster.isPresent(box, ask.nowUs)
                 && !keys.get().isRevoked(box.id);

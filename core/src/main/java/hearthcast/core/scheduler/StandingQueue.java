@@ -39,13 +39,16 @@ final class StandingQueue {
         return overloaded && waitedMs > FRESH_MS;
     }
 
-    /** Whether this is an ask to drop unread. Urgent ones are spared while dropping the others keeps the queue short. */
-    boolean sheds(DirectBuffer datagram, int length) {
-        return isShedding()
+    /** Whether this is an ask to drop unread. Urgent ones are spared while dropping the others keeps the queue short, unless no answer could leave. */
+    boolean sheds(DirectBuffer datagram, int length, boolean isBackedUp) {
+        return (isBackedUp || isShedding())
                 && inbound.frame(datagram, length)
                 && inbound.type() == AskDecoder.TEMPLATE_ID
-                && (waitedMs > STANDING_MS
-                        || !inbound.hasBlock(AskDecoder.BLOCK_LENGTH)
-                        || !inbound.read(ask).flags().urgent());
+                && (isBackedUp
+                        || waitedMs > STANDING_MS
+                        || !inbound.hasBlock(Question.LEAST_BLOCK_BYTES)
+                        || !inbound.read(ask, Question.LEAST_BLOCK_BYTES)
+                                .flags()
+                                .urgent());
     }
 }

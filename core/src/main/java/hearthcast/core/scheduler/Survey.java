@@ -60,17 +60,25 @@ final class Survey {
         return roster.isUsable(box, nowUs) && box.fillingUntilUs <= nowUs;
     }
 
-    /** Counts all holders. */
-    void look(int shelf, long nowUs) {
+    /** How many usable boxes have all of these cells. */
+    int holdersOf(int shelf, int cells) {
         Holders holders = index.holders(shelf);
-        count(holders, 0, holders.slots.length, nowUs);
+        index.purge(holders, 0, holders.slots.length);
+        return (int) Arrays.stream(holders.slots)
+                .filter(entry ->
+                        (cells & ~Holders.cells(entry)) == 0 && roster.mark(Holders.box(entry)) > Roster.NO_SCORE)
+                .count();
     }
 
-    /** Stops once it has seen so many copies of each of these cells. Returns how many slots it read. */
-    int look(int shelf, int cells, int enough, int draw, long nowUs) {
+    /**
+     * Stops once it has seen so many copies of each of these cells. Returns how many slots it read.
+     *
+     * @param isp whose boxes alone count as copies and holders, or null for all. Any box makes a cell present.
+     */
+    int look(int shelf, int cells, int enough, @Nullable Isp isp, int draw, long nowUs) {
         Holders holders = index.holders(shelf);
         for (int slots = SAMPLE; ; slots *= 4) {
-            count(holders, holders.drawn(draw), Math.min(slots, holders.slots.length), nowUs);
+            count(holders, holders.drawn(draw), Math.min(slots, holders.slots.length), isp, nowUs);
             boolean isShort = (cells & ~present) != 0;
             for (int title = 0; title < Shelf.TITLES; title++) {
                 isShort |= (cells & Shelf.titleCells(title)) != 0 && copies[title] < enough;
@@ -81,7 +89,7 @@ final class Survey {
         }
     }
 
-    private void count(Holders holders, int from, int slots, long nowUs) {
+    private void count(Holders holders, int from, int slots, @Nullable Isp isp, long nowUs) {
         index.purge(holders, from, slots);
         present = 0;
         for (int at = from, left = slots; left > 0; at = holders.next(at), left--) {
@@ -96,7 +104,8 @@ final class Survey {
 
         for (int at = from, left = slots; left > 0; at = holders.next(at), left--) {
             long entry = holders.slots[at];
-            if (roster.mark(Holders.box(entry)) > Roster.NO_SCORE) {
+            if (roster.mark(Holders.box(entry)) > Roster.NO_SCORE
+                    && (isp == null || roster.isOf(Holders.box(entry), isp))) {
                 int cells = Holders.cells(entry);
                 int complete = ofTitles(cells) & ~ofTitles(present & ~cells);
 

@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Reel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,10 @@ final class Tree {
     static final int LEAST_ROOTS = 2;
 
     private static final int RELAYS_PER_ROOT = 60;
+    /** Each level delays a part, and there is no time to replace roots that fail together. */
+    private static final int PART_RELAYS_PER_ROOT = 8;
+
+    final Reel reel;
 
     private final List<List<Carried>> levels =
             Stream.<List<Carried>>generate(ArrayList::new).limit(LEVELS).toList();
@@ -36,6 +41,10 @@ final class Tree {
     private final double[] places = new double[LEVELS];
     private double rootBytesPerS;
     private int recounts;
+
+    Tree(Reel reel) {
+        this.reel = reel;
+    }
 
     /** How many children it should have at most. */
     static double places(Carried relay, Roster roster) {
@@ -71,8 +80,9 @@ final class Tree {
                     relay.feedFrom(List.of());
                     Crowd.removeAt(relays, at--);
                 } else {
-                    relay.setPresent(relay.serves(roster, nowUs));
-                    count(relay, relay.serves(roster, nowUs) ? step : 0, roster);
+                    boolean serves = relay.serves(roster, nowUs);
+                    relay.setPresent(serves);
+                    count(relay, serves ? step : 0, roster);
                 }
             }
         }
@@ -111,7 +121,12 @@ final class Tree {
         for (int level = 1; level < LEVELS; level++) {
             above += counts[level];
         }
-        if (above > 0 && counts[0] < leastRoots(mayAddRoot) + (mayAddRoot ? above / RELAYS_PER_ROOT : 0)) {
+        if (above > 0
+                && counts[0]
+                        < leastRoots(mayAddRoot)
+                                + (mayAddRoot
+                                        ? above / (reel.isOfParts() ? PART_RELAYS_PER_ROOT : RELAYS_PER_ROOT)
+                                        : 0)) {
             return 0;
         }
         // Places that a level does not need serve the next.

@@ -28,10 +28,15 @@ public final class WarmStart {
 
     private final SplittableRandom random;
 
+    /** For a fleet whose shelves are all whole. */
     public WarmStart(Catalog catalog, Region region, long seed) {
+        this(catalog, region, Cutting.NONE, seed);
+    }
+
+    public WarmStart(Catalog catalog, Region region, Cutting cutting, long seed) {
         this.region = region;
         this.plans = IntStream.range(0, region.shards().size())
-                .mapToObj(shard -> new ShelfPlan(catalog, region, shard))
+                .mapToObj(shard -> new ShelfPlan(catalog, region, shard, cutting))
                 .toList();
         this.supply = plans.stream()
                 .map(plan -> new double[plan.shelves.length * Shelf.TITLES])

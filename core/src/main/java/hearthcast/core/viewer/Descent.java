@@ -28,7 +28,7 @@ final class Descent {
     private static final double SLOWEST = 3.5;
 
     private final Steering steering;
-    private final List<Want> wants;
+    private final List<SegmentRequest> wants;
     private boolean on;
     private long sinceUs;
     private long starvedUs;
@@ -43,7 +43,7 @@ final class Descent {
     private int landingFrom = Integer.MAX_VALUE;
 
     /** @param wants the stream's own, in order */
-    Descent(Steering steering, List<Want> wants) {
+    Descent(Steering steering, List<SegmentRequest> wants) {
         this.steering = steering;
         this.wants = wants;
     }
@@ -75,7 +75,7 @@ final class Descent {
         boolean crawling = false;
         boolean starved = false;
         int missing = position + 1;
-        for (Want want : wants) {
+        for (SegmentRequest want : wants) {
             if (want.hasYielded()) {
                 continue;
             }
@@ -114,7 +114,7 @@ final class Descent {
     }
 
     /** The rung to read ahead for a player that is now on {@code own}. */
-    int rung(Want want, int own) {
+    int rung(SegmentRequest want, int own) {
         return want.sequence >= landingFrom && own > landing ? landing : own;
     }
 
@@ -122,7 +122,7 @@ final class Descent {
     void prepare(int position, int own) {
         int coming = 0;
         boolean inOrder = true;
-        for (Want want : wants) {
+        for (SegmentRequest want : wants) {
             int rung = rung(want, own);
             if (want.sequence <= position || want.best == null || want.requester != null) {
                 continue;

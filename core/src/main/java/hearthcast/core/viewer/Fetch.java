@@ -27,6 +27,12 @@ final class Fetch extends Download {
 
     private static final int MANY_HOLDERS = 16;
 
+    /** Or once none of them has had it, or been copying it, for this long. */
+    private static final long UNHELD_US = 1_000_000;
+
+    /** With more time left than this, an origin could still send an upper rung before it has to be promised. */
+    private static final long LEISURE_US = URGENT_US * 5 / 2;
+
     /** A request's try that has less than this share gives way to others, or a shortage would leave all of them half done. */
     private static final double BEGUN_SHARE = 0.25;
 
@@ -105,6 +111,9 @@ final class Fetch extends Download {
     private long promisedDueUs;
     private double promisedBytes;
 
+    /** What the whole segment was taken to weigh then, which is its track's mean until the first chunk is in. */
+    private double assumedBytes;
+
     private final Steering steering;
     private final Turns turns;
 
@@ -122,6 +131,7 @@ final class Fetch extends Download {
             promisedUs = home.nowUs();
             promisedDueUs = Math.max(dueUs, promisedUs + 1);
             promisedBytes = missingBytes();
+            assumedBytes = bytes();
         }
     }
 
@@ -131,7 +141,9 @@ final class Fetch extends Download {
             return 0;
         }
         double timeUs = (double) (promisedDueUs - promisedUs);
-        double easyUs = Math.clamp(1e6 * home.line.seconds(promisedBytes) / timeUs, PROMISED_SPAN_SHARE, 0.9) * timeUs;
+        double planned = Math.max(1e6 * home.line.seconds(promisedBytes) / timeUs, PROMISED_SPAN_SHARE);
+        // A segment that turns out larger takes longer from an idle fleet too.
+        double easyUs = Math.min(planned * Math.max(1, bytes() / assumedBytes), 0.9) * timeUs;
         return isDone() ? ((double) (home.nowUs() - promisedUs) - easyUs) / (timeUs - easyUs) : 1;
     }
 
@@ -291,6 +303,13 @@ final class Fetch extends Download {
             // Its boxes are copying the run, and reading ahead of them would have the origin send it once for each
             // viewer.
             return false;
+        } else if (!live
+                && !must
+                && !requested
+                && leftUs > LEISURE_US
+                && (pool.isGrowing() || holders() > 0 || home.isCold())) {
+            // Likewise, but only while there would still be time to ask.
+            return false;
         } else if (rung > 0
                 && pool.isThronged()
                 && (!must
@@ -325,7 +344,8 @@ final class Fetch extends Download {
         boolean matters = !pool.reel.isLive() || holders() > 0 || (must && isUrgent(nowUs));
         boolean allFull = must && rung > 0 && busy >= 2 && holders() < MANY_HOLDERS && waitedUs > ALL_FULL_US;
         boolean starved = leftUs < 2 * URGENT_US && waitedUs > Math.max(200_000, leftUs / (must ? 8 : 3));
-        if (matters && (allFull || starved)) {
+        boolean unheld = !pool.reel.isLive() && holders() == 0 && !pool.isGrowing() && waitedUs > UNHELD_US;
+        if (matters && (allFull || starved || unheld)) {
             pool.onShort(rung);
         }
     }

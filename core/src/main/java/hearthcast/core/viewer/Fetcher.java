@@ -43,6 +43,7 @@ public final class Fetcher implements Viewer {
 
     private final List<EdgeProbe> probes = new ArrayList<>(0);
     private @Nullable Followers followers;
+    private @Nullable PartStreams parts;
     private int aheadUs;
 
     public Fetcher(HomeLink link, Asker asker, Transport transport) {
@@ -70,6 +71,8 @@ public final class Fetcher implements Viewer {
             int segmentMs = reel.track(reel.rung(segment)).segmentMs();
             probes.add(new EdgeProbe(link, asker, segment, timeUs, reason -> counted.onRefused(reason, segmentMs)));
             link.env().wakeUrgentlyAt(link.nowUs());
+        } else if (reel.isOfParts()) {
+            parts().request(reel, segment, timeUs, counted);
         } else if (streams.stream().mapToInt(Stream::openRequests).sum() >= MAX_OPEN) {
             counted.onRefused(Refusal.OVER_LIMIT, 1_000);
         } else {
@@ -107,7 +110,9 @@ public final class Fetcher implements Viewer {
     @Override
     public void prepare(long segment) {
         Reel reel = Reel.of(link.directory().catalog(), segment);
-        if (reel != null && streams.stream().noneMatch(stream -> stream.carries(reel))) {
+        if (reel != null && reel.isOfParts()) {
+            parts().stream(reel);
+        } else if (reel != null && streams.stream().noneMatch(stream -> stream.carries(reel))) {
             stream(reel, segment).prepare();
         }
     }
@@ -122,6 +127,9 @@ public final class Fetcher implements Viewer {
         Reel reel = reelOf(segment);
         if (reel == null) {
             return SegmentKey.track(segment);
+        } else if (reel.isOfParts()) {
+            return SegmentKey.track(
+                    reel.segment(parts().stream(reel).advise(reel.rung(segment), SegmentKey.sequence(segment)), 0));
         }
         return SegmentKey.track(
                 reel.segment(stream(reel, segment).advise(reel, reel.rung(segment), SegmentKey.sequence(segment)), 0));
@@ -130,7 +138,7 @@ public final class Fetcher implements Viewer {
     @Override
     public void followsSlowly(long segment) {
         Reel reel = reelOf(segment);
-        if (reel != null) {
+        if (reel != null && !reel.isOfParts()) {
             stream(reel, segment).followsSlowly();
         }
     }
@@ -138,7 +146,7 @@ public final class Fetcher implements Viewer {
     @Override
     public void onPlayedFromCache(long segment) {
         Reel reel = reelOf(segment);
-        if (reel != null && reel.top() > 0) {
+        if (reel != null && reel.top() > 0 && !reel.isOfParts()) {
             stream(reel, segment).passOver(SegmentKey.sequence(segment));
             home.soon();
         }
@@ -146,12 +154,14 @@ public final class Fetcher implements Viewer {
 
     @Override
     public long unplayedBytes() {
-        return streams.stream().mapToLong(Stream::unplayedBytes).sum();
+        return streams.stream().mapToLong(Stream::unplayedBytes).sum() + (parts == null ? 0 : parts.unplayedBytes());
     }
 
     /** See {@link Pools#onPeerMessage}. */
     public boolean onPeerMessage(Inbound inbound, long from) {
-        return home.onPeerMessage(inbound, from) || (followers != null && followers.onPeerMessage(inbound, from));
+        return home.onPeerMessage(inbound, from)
+                || (followers != null && followers.onPeerMessage(inbound, from))
+                || (parts != null && parts.onPeerMessage(inbound, from));
     }
 
     public void onWake() {
@@ -164,9 +174,17 @@ public final class Fetcher implements Viewer {
         if (followers != null) {
             followers.onWake();
         }
+        if (parts != null) {
+            parts.onWake();
+        }
         if (!streams.isEmpty()) {
             advance();
         }
+    }
+
+    private PartStreams parts() {
+        parts = parts == null ? new PartStreams(link, home, () -> aheadUs) : parts;
+        return parts;
     }
 
     private void advance() {

@@ -42,13 +42,14 @@ class ShelfTest {
         assertThat(Shelf.of(SegmentKey.of(id, 0, Shelf.runEnd(sequence)))).isNotEqualTo(shelf);
     }
 
-    /** Each is covered by this cell, and by no other cell or shelf. */
+    /** Each is covered by this cell, and by no other cell or shelf but that of its light tracks. */
     private static List<Long> checkedSegments(int shelf, int cell, Catalog catalog) {
         List<Long> segments = new ArrayList<>();
         Shelf.forEachSegment(shelf, cell, catalog, segments::add);
         assertThat(segments)
                 .allMatch(segment -> Shelf.covers(segment, catalog, other -> other == shelf ? cell : 0))
-                .noneMatch(segment -> Shelf.covers(segment, catalog, other -> other == shelf ? ~cell : -1));
+                .noneMatch(segment -> Shelf.covers(
+                        segment, catalog, other -> other == shelf || other == Shelf.light(shelf) ? ~cell : -1));
         return segments;
     }
 

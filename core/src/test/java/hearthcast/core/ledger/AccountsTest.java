@@ -35,7 +35,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH, OVERTAKEN -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW -> {}
+                case TOO_OLD, NOT_NOW, NO_ROOM -> {}
                 case PARTLY_CREDITED -> throw new AssertionError("a single lease has no parts");
             }
         }
@@ -55,7 +55,7 @@ class AccountsTest {
             switch (claim(accounts, lease.box(), lease.term(), lease.number())) {
                 case FRESH, OVERTAKEN -> assertThat(credited.add(lease)).isTrue();
                 case REPEAT -> assertThat(credited.contains(lease)).isTrue();
-                case TOO_OLD, NOT_NOW -> {}
+                case TOO_OLD, NOT_NOW, NO_ROOM -> {}
                 case PARTLY_CREDITED -> throw new AssertionError("a single lease has no parts");
             }
             if (step == 500) {
@@ -151,8 +151,9 @@ class AccountsTest {
                 claim(first, 1, 1, 0);
                 claim(EarlierRelease.doubted(first, false), 1, 1, 1);
                 Scan scan = first.scan();
-                Doubt doubt = scan.preamble().doubt();
-                Doubt ofVersion2 = new Doubt(doubt.open(), Doubt.Limit.FORGOTTEN, List.of());
+                UnreconciledRestore doubt = scan.preamble().doubt();
+                UnreconciledRestore ofVersion2 =
+                        new UnreconciledRestore(doubt.open(), UnreconciledRestore.Limit.FORGOTTEN, List.of());
                 Accounts second = new OldAccounts(
                         new Preamble(scan.preamble().periods(), hadNotes ? doubt : ofVersion2, List.of()), false);
                 second.restore(scan.next());
@@ -173,7 +174,7 @@ class AccountsTest {
     void aRestoredLedgerThatCannotNoteMoreLeasesLetsThemWaitUnlessItKnowsWhichWerePaid() {
         for (boolean knows : List.of(true, false)) {
             Accounts accounts = EarlierRelease.doubted(EarlierRelease.founded(), knows);
-            for (int number = 0; number < Doubt.MAX_NOTES; number++) {
+            for (int number = 0; number < UnreconciledRestore.MAX_NOTES; number++) {
                 entry.claim(1, 1, 0, number, 100, Receipt.SINGLE, false);
                 if ((number + 1) % LedgerEntry.MAX_CLAIMS == 0) {
                     EarlierRelease.apply(accounts, entry.take());

@@ -38,7 +38,11 @@ final class CloneStory {
     private Saved latestClose;
     private long paidBytes;
 
+    /** Backups and closes fall on both sides of the change from the rules of 0.6.0. */
+    private final int firstTick;
+
     CloneStory(long seed) {
+        firstTick = Math.floorMod(seed, 200);
         world = new LedgerWorld(seed);
         world.onCommit = this::onCommit;
         clones.add(new Clone(world.new Box(10)));
@@ -49,6 +53,9 @@ final class CloneStory {
     void run() {
         world.faultRate = 0.15;
         for (int step = 0; step < 150; step++) {
+            if (step >= firstTick) {
+                apply(LedgerEntry.ticking(world.accounts.ticks()));
+            }
             Clone clone = any(clones);
             switch (world.random.nextInt(24)) {
                 case 0 -> fork(clone);
@@ -117,8 +124,8 @@ final class CloneStory {
             claims = new LinkedHashSet<>(latestClose.claims);
             claims.addAll(ourClaims);
         }
-        apply(LedgerEntry.settling(
-                new Settlement(adopts ? names : List.of(), latest.history(), List.of(), Doubt.Carried.UNKNOWN, false)));
+        apply(LedgerEntry.settling(new Settlement(
+                adopts ? names : List.of(), latest.history(), List.of(), UnreconciledRestore.Carried.UNKNOWN, false)));
     }
 
     private void onCommit(byte[] committed) {

@@ -21,7 +21,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each proved lease is paid once, whichever copy of a box's disk sends it. */
 class ClonesTest {
@@ -86,8 +85,13 @@ class ClonesTest {
         SplittableRandom random = new SplittableRandom(seed);
         Accounts accounts = new Accounts();
         Set<Lease> paid = new HashSet<>();
+        // The clock starts at any step, or never, and then runs a week in 85 of them.
+        int firstTick = Math.floorMod(seed, 5_000);
         for (int step = 0; step < 4_000; step++) {
-            long start = 1L + step / 40 + random.nextInt(random.nextBoolean() ? 5 : 2 * RestingStarts.MOST);
+            for (int minute = 0; step >= firstTick && minute < 120; minute++) {
+                accounts.apply(ByteBuffer.wrap(LedgerEntry.ticking(accounts.ticks())));
+            }
+            long start = 1L + step / 40 + random.nextInt(random.nextBoolean() ? 5 : 2 * Retention.ByCount.MOST);
             boolean isBlind = random.nextBoolean();
             long term = (isBlind ? TermIds.firstOf(start) : 64 * start) + (random.nextInt(20) == 0 ? 1 : 0);
             int number = Run.number(random.nextInt(3) * 15, random.nextInt(4));
@@ -146,7 +150,7 @@ class ClonesTest {
         assertThat(box.outbox.standsBack()).isTrue();
         assertThat(later.outbox.standsBack()).isFalse();
 
-        world.run(Outbox.STAND_BACK_US);
+        world.run(TwinWatch.QUIET_US);
         assertThat(box.outbox.terms().isOutranked()).isTrue();
         earn(box, begin(world, box), 0);
         assertThat(box.outbox.standsBack()).isFalse();
@@ -189,7 +193,7 @@ class ClonesTest {
     @Test
     void aBoxThatCannotReadItsReceiptsLendsApartFromThem() {
         prove(box.outbox, begin(world, box), 0, 0);
-        for (int start = 0; start <= RestingStarts.MOST; start++) {
+        for (int start = 0; start <= Retention.ByCount.MOST; start++) {
             box.outbox = new Outbox(world.env(box.address), box.me, world, unreadable(), box);
             box.outbox.onWake();
             world.run(12 * SECOND);
@@ -198,16 +202,14 @@ class ClonesTest {
         box.restart();
         world.run(60 * SECOND);
 
-        assertThat(world.accounts.receipts()).isEqualTo(2 + RestingStarts.MOST);
+        assertThat(world.accounts.receipts()).isEqualTo(2 + Retention.ByCount.MOST);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a bounded memory must forget a start, and then cannot tell its receipts from replays",
-            withExceptions = AssertionError.class)
     void aReceiptIsPaidBehindAnyNumberOfLaterStarts() {
         Accounts accounts = new Accounts();
-        for (long start = 1; start <= RestingStarts.MOST + 2; start++) {
+        accounts.apply(ByteBuffer.wrap(LedgerEntry.ticking(0)));
+        for (long start = 1; start <= Retention.ByCount.MOST + 2; start++) {
             apply(accounts, claim(1_000 * start, 0, Run.number(0, 0), Receipt.OF_RUN));
         }
 
@@ -251,30 +253,19 @@ class ClonesTest {
     }
 
     @Test
-    void startsBeyondTheFewAreKeptOnlyWhileTheyAreRecentAndNeverWithoutBound() {
+    void untilTheFirstTickStartsBeyondTheFewAreKeptOnlyWhileTheyAreRecentAndNeverWithoutBound() {
         Records account = new Records(1);
         for (long start = 1; start <= 100; start++) {
-            OpenStarts.remember(account, 0, 1_000 * start, 0, 0, Receipt.OF_RUN, 0);
+            OpenStarts.remember(account, 0, 1_000 * start, 0, 0, Receipt.OF_RUN, Retention.of(0, 0));
         }
         int wordsEach = Credited.WORDS + 2;
-        assertThat(account.starts[0]).hasSize(1 + RestingStarts.MOST * wordsEach);
+        assertThat(account.starts[0]).hasSize(1 + Retention.ByCount.MOST * wordsEach);
 
-        long later = 2 * RestingStarts.RECENT_RECEIPTS;
+        Retention later = Retention.of(0, 2 * Retention.ByCount.RECENT_RECEIPTS);
         OpenStarts.remember(account, 0, 200_000, 0, 0, Receipt.OF_RUN, later);
-        assertThat(account.starts[0]).hasSize(1 + OpenStarts.KEPT_OF_CLONES * wordsEach);
+        assertThat(account.starts[0]).hasSize(1 + Retention.ByCount.KEPT_OF_CLONES * wordsEach);
         assertThat(OpenStarts.remember(account, 0, 80_000, 0, 0, Receipt.OF_RUN, later))
                 .isEqualTo(Outcome.TOO_OLD);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "until both are credited, each clone sees just what a lone box sees",
-            withExceptions = AssertionError.class)
-    void ofTwoClonesThatNoSchedulerHearsTogetherOnlyOneEverLends() {
-        Box other = box.cloneAt(20);
-        world.run(12 * SECOND);
-
-        assertThat(box.outbox.standsBack() || other.outbox.standsBack()).isTrue();
     }
 
     /** Empty, and aware that it should not be. */

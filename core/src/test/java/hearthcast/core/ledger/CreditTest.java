@@ -220,7 +220,7 @@ class CreditTest {
 
     @Test
     void aBlindStartThatTheLedgerTakesForAnOldOneEndsWithItsFirstExpiry() {
-        earnBlindlyBehind(3 + RestingStarts.MOST);
+        earnBlindlyBehind(3 + Retention.ByCount.MOST);
 
         assertThat(box.outbox.terms().isOutranked()).isTrue();
         box.verdicts.clear();

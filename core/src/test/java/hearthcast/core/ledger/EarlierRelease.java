@@ -40,10 +40,11 @@ final class EarlierRelease {
     }
 
     static Accounts doubted(Accounts accounts, boolean knowsPaidLeases) {
-        Doubt.Limit limit = knowsPaidLeases ? Doubt.Limit.FORGET : Doubt.Limit.WAIT;
+        UnreconciledRestore.Limit limit =
+                knowsPaidLeases ? UnreconciledRestore.Limit.FORGET : UnreconciledRestore.Limit.WAIT;
         accounts.doubt = accounts.periods.inDoubt()
                 ? accounts.doubt.carriedOver(accounts.open(), limit)
-                : new Doubt(accounts.open(), limit, List.of());
+                : new UnreconciledRestore(accounts.open(), limit, List.of());
         accounts.periods = accounts.periods.doubted();
         return accounts;
     }

@@ -18,6 +18,7 @@ import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Inbound;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class LedgerWorld implements Directory, CreditLog {
     Keyring keys = KEYS;
     int leader = 2;
     boolean hasEveryKey;
+    boolean resultsOf060;
     double faultRate;
     long commitUs = 10_000;
     long datagramsToLedger;
@@ -124,7 +126,7 @@ final class LedgerWorld implements Directory, CreditLog {
             if (result == null || faulty()) {
                 completion.onFailed();
             } else {
-                completion.onCommitted(result);
+                completion.onCommitted(resultsOf060 ? withoutCounts(entry, result) : result);
             }
         });
     }
@@ -137,6 +139,12 @@ final class LedgerWorld implements Directory, CreditLog {
     @Override
     public Catalog catalog() {
         throw new UnsupportedOperationException();
+    }
+
+    private static byte[] withoutCounts(byte[] entry, byte[] result) {
+        LedgerEntry.Decoded read = new LedgerEntry.Decoded();
+        read.read(ByteBuffer.wrap(entry));
+        return Arrays.copyOf(result, read.claims + read.recalls * Long.BYTES);
     }
 
     private boolean faulty() {
@@ -196,6 +204,7 @@ final class LedgerWorld implements Directory, CreditLog {
         final Map<Receipt, Verdict> verdicts = new HashMap<>();
         MemoryReceiptStore store = new MemoryReceiptStore();
         Outbox outbox;
+        int lastDatagramBytes;
 
         Box(long id) {
             this(id, id, new MemoryReceiptStore());
@@ -230,6 +239,7 @@ final class LedgerWorld implements Directory, CreditLog {
 
         @Override
         public void onDatagram(DirectBuffer datagram, int length, long from) {
+            lastDatagramBytes = length;
             Inbound inbound = new Inbound();
             if (!inbound.open(datagram, length, me, new Mac()) || !outbox.onMessage(inbound)) {
                 throw new AssertionError("the ledger sent something that the box cannot read");

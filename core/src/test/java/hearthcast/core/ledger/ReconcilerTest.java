@@ -6,7 +6,7 @@ import static hearthcast.core.ledger.EarlierRelease.migrated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ledger.Account.Outcome;
-import hearthcast.core.ledger.Doubt.Carried;
+import hearthcast.core.ledger.UnreconciledRestore.Carried;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Run;
 import java.util.HashSet;
@@ -159,13 +159,13 @@ class ReconcilerTest {
         assertThat(first.standing().takesNotes()).isFalse();
         Accounts second = copy(first).doubted(true, false);
         settle(first, null, List.of(), Carried.UNKNOWN, false);
-        assertThat(close(first, "one")).isEqualTo(Doubt.MAX_NOTES);
+        assertThat(close(first, "one")).isEqualTo(UnreconciledRestore.MAX_NOTES);
 
         flood(second, 2);
         assertThat(claim(second, 0)).isEqualTo(Outcome.NOT_NOW);
         adopt(second, first, Carried.PAID);
-        assertThat(close(second, "two")).isEqualTo(Doubt.MAX_NOTES);
-        assertThat(second.receipts()).isEqualTo(2L * Doubt.MAX_NOTES);
+        assertThat(close(second, "two")).isEqualTo(UnreconciledRestore.MAX_NOTES);
+        assertThat(second.receipts()).isEqualTo(2L * UnreconciledRestore.MAX_NOTES);
     }
 
     @Test
@@ -238,7 +238,7 @@ class ReconcilerTest {
         Accounts latest = migrated(old, false);
         claim(latest, 1);
         long paid = close(latest, "one");
-        old.doubt = new Doubt(old.open(), Doubt.Limit.FORGOTTEN, List.of());
+        old.doubt = new UnreconciledRestore(old.open(), UnreconciledRestore.Limit.FORGOTTEN, List.of());
         old.periods = old.periods.doubted();
         assertThat(old.hasUnnotedCredit()).isFalse();
 
@@ -266,7 +266,7 @@ class ReconcilerTest {
     }
 
     private void flood(Accounts accounts, long box) {
-        for (int number = 0; number < Doubt.MAX_NOTES; number++) {
+        for (int number = 0; number < UnreconciledRestore.MAX_NOTES; number++) {
             entry.claim(box, 1, 0, number, 100, Receipt.SINGLE, false);
             if ((number + 1) % LedgerEntry.MAX_CLAIMS == 0) {
                 apply(accounts, entry.take());

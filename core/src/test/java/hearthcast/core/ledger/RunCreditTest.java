@@ -185,7 +185,8 @@ class RunCreditTest {
         }
         world.accounts.doubted(false, false);
         if (isReconciled) {
-            Settlement word = new Settlement(List.of(), Ancestry.EMPTY, List.of("lost"), Doubt.Carried.UNKNOWN, true);
+            Settlement word = new Settlement(
+                    List.of(), Ancestry.EMPTY, List.of("lost"), UnreconciledRestore.Carried.UNKNOWN, true);
             world.accounts.apply(ByteBuffer.wrap(LedgerEntry.settling(word)));
         }
         world.run(12 * SECOND);
@@ -224,7 +225,8 @@ class RunCreditTest {
         world.accounts.doubted(false, false);
         world.run(12 * SECOND);
         assertThat(TermIds.isBlind(box.outbox.terms().next(0))).isTrue();
-        Settlement word = new Settlement(List.of(), Ancestry.EMPTY, List.of(), Doubt.Carried.UNKNOWN, false);
+        Settlement word =
+                new Settlement(List.of(), Ancestry.EMPTY, List.of(), UnreconciledRestore.Carried.UNKNOWN, false);
         world.accounts.apply(ByteBuffer.wrap(LedgerEntry.settling(word)));
         world.accounts.apply(ByteBuffer.wrap(LedgerEntry.closing(new Periods.Closed("next", 0, 1), 0)));
         world.run(3_600 * SECOND);

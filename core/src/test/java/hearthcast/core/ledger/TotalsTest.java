@@ -13,11 +13,15 @@ import hearthcast.protocol.auth.Run;
 import hearthcast.protocol.message.Verdict;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One receipt for all of a grant's leases. */
 class TotalsTest {
@@ -156,9 +160,6 @@ class TotalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a total leaves only once it has stopped growing, and a grant lives for 100 s",
-            withExceptions = AssertionError.class)
     void theFirstUploadOfAGrantThatIsUsedToItsEndIsCreditedWithinTwoMinutes() {
         box.outbox.mayLease(1, 0, 100 * SECOND);
         for (int lease = 0; lease < 25; lease++) {
@@ -169,6 +170,45 @@ class TotalsTest {
         world.run(122 * SECOND);
 
         assertThat(world.accounts.bytes()).isPositive();
+    }
+
+    /** Each viewer uses one grant after another to its end, as on a live channel. */
+    @ParameterizedTest
+    @CsvSource({"1, 4", "3, 4", "12, 4", "12, 2", "40, 4"})
+    void onABusyBoxEveryUploadIsCreditedWithinTwoMinutesAtLittleCost(int viewers, int segmentS) {
+        int rounds = 36;
+        int leases = 100 / segmentS;
+        int[] grants = {0};
+        Map<Integer, Long> unpaidSinceUs = new HashMap<>();
+        for (int viewer = 0; viewer < viewers; viewer++) {
+            long atUs = world.random.nextLong(100 * SECOND);
+            for (int round = 0; round < rounds; round++, atUs += 100 * SECOND - world.random.nextLong(10 * SECOND)) {
+                world.after(atUs, () -> {
+                    int grant = grants[0]++;
+                    box.outbox.mayLease(1, grant, world.nowUs + 100 * SECOND);
+                    IntStream.range(0, leases)
+                            .forEach(index -> world.after(SECOND * index * segmentS + SECOND, () -> {
+                                unpaidSinceUs.put(Run.number(grant, index), world.nowUs);
+                                prove(box.outbox, 1, grant, index);
+                            }));
+                });
+            }
+        }
+        long longestUs = 0;
+        while (world.nowUs < 100 * SECOND * (rounds + 3)) {
+            world.run(SECOND / 2);
+            for (Receipt paid : box.verdicts.keySet()) {
+                for (int back = paid.isTotal() ? Run.index(paid.number()) : 0; back >= 0; back--) {
+                    longestUs = Math.max(longestUs, world.nowUs - unpaidSinceUs.remove(paid.number() - back));
+                }
+            }
+            box.verdicts.clear();
+        }
+
+        assertThat(world.accounts.bytes()).isEqualTo(1_000L * leases * grants[0]);
+        assertThat(longestUs).isLessThanOrEqualTo(120 * SECOND);
+        assertThat((double) world.accounts.receipts()).isLessThan(1.5 * grants[0]);
+        assertThat(world.count(FrontCounter.SETTLED)).isLessThan(rounds * 100L / 20);
     }
 
     /** Uses a grant with pauses, some of which outlast the hold, and returns its bytes. */

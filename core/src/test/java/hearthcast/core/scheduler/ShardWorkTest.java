@@ -36,7 +36,7 @@ class ShardWorkTest {
     void aLargeCataloguesPlanIsMadeALittleAtATime() {
         Catalog catalog = Throng.catalog(1_000);
         Region region = new Region("east", List.of(1L, 2L, 3L), 0);
-        ShelfPlan.Draft draft = new ShelfPlan.Draft(catalog, region, 0);
+        ShelfPlan.Draft draft = new ShelfPlan.Draft(catalog, region, 0, Cutting.NONE);
 
         assertThat(Stream.generate(() -> draft.advance(256)).limit(4)).containsExactly(false, false, false, true);
         ShelfPlan plan = new ShelfPlan(draft);
@@ -44,7 +44,7 @@ class ShardWorkTest {
                 .containsExactly(IntStream.range(Shelf.firstOf(0), Shelf.firstOf(1_000))
                         .filter(shelf -> region.keeps(shelf, 0))
                         .toArray());
-        assertThat(plan.weights).containsExactly(new ShelfPlan(catalog, region, 0).weights);
+        assertThat(plan.weights).containsExactly(new ShelfPlan(catalog, region, 0, Cutting.NONE).weights);
     }
 
     @SuppressWarnings("unchecked")

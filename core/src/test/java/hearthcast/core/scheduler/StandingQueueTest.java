@@ -67,7 +67,7 @@ class StandingQueueTest {
         Env env = new Env() {
             @Override
             public void send(long address, DirectBuffer datagram, int length) {
-                shed[0] = backlog.sheds(datagram, length);
+                shed[0] = backlog.sheds(datagram, length, false);
             }
 
             @Override

@@ -23,6 +23,7 @@ import hearthcast.protocol.message.HelloEncoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.PublishedEncoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.Standing;
@@ -204,7 +205,10 @@ public final class Throng implements Env, Directory, Supplier<Map<String, Long>>
 
     private void ask(String kind, int viewer, long segment, int count, int unreachable) {
         long home = id(boxes + viewer);
-        AskEncoder ask = outbound.begin(new AskEncoder()).number(++asks).segment(segment);
+        AskEncoder ask = outbound.begin(new AskEncoder())
+                .outsiders(Outsiders.SPARES)
+                .number(++asks)
+                .segment(segment);
         ask.chunks(-1).count((short) count).connected((short) 0).neededUs(0).lineBytesPerS(6e6f);
         ask.flags().clear().fresh(true).first(true).crowd(true);
         write(ask.candidates());

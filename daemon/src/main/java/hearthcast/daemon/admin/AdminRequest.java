@@ -2,6 +2,7 @@ package hearthcast.daemon.admin;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Json;
+import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -13,8 +14,10 @@ import tools.jackson.core.JacksonException;
 public final class AdminRequest {
     private final Map<String, String> query = new HashMap<>();
     private final byte[] body;
+    private final InetSocketAddress caller;
 
-    AdminRequest(@Nullable String rawQuery, byte[] body) {
+    AdminRequest(@Nullable String rawQuery, byte[] body, InetSocketAddress caller) {
+        this.caller = caller;
         this.body = body;
         for (String pair : rawQuery == null ? new String[0] : rawQuery.split("&", -1)) {
             String[] parts = pair.split("=", 2);
@@ -40,6 +43,10 @@ public final class AdminRequest {
         } catch (NumberFormatException e) {
             throw new BadInput("'" + name + "' must be a whole number", e);
         }
+    }
+
+    public InetSocketAddress caller() {
+        return caller;
     }
 
     public byte[] body() {

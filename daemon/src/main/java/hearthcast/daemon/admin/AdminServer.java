@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class AdminServer implements AutoCloseable {
     private final @Nullable Listener secure;
     private final Metrics metrics = new Metrics();
     private final Map<String, Supplier<@Nullable String>> checks = new ConcurrentSkipListMap<>();
+    private final List<Supplier<List<String>>> doubts = new CopyOnWriteArrayList<>();
     private final long startedMs = System.currentTimeMillis();
     private volatile @Nullable KeyWatch keys;
     private volatile boolean starting = true;
@@ -34,6 +36,7 @@ public final class AdminServer implements AutoCloseable {
                 "healthy",
                 "1 while every health check passes.",
                 () -> problems().isEmpty() ? 1 : 0);
+        metrics.gauge(ServerStatus.TAKES_PARITY, "Always 1: it can deal with titles that have parity.", () -> 1);
         metrics.gauge("start_time_seconds", "When the process started, since 1970.", this::startedS);
         metrics.gauge("heap_bytes", "Java heap in use.", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
         open.route("GET", "/health", Access.ANYONE, 0, _ -> healthReply());
@@ -74,6 +77,11 @@ public final class AdminServer implements AutoCloseable {
     /** Adds or replaces a check, which says what is wrong, or returns null. */
     public void health(String name, Supplier<@Nullable String> problem) {
         checks.put(name, problem);
+    }
+
+    /** Adds lines to {@code /health} that leave its status alone, for what is amiss though no restart of this server could help. */
+    public void doubts(Supplier<List<String>> lines) {
+        doubts.add(lines);
     }
 
     /** Adds the health check and metrics of a ledger or control replica. */
@@ -138,7 +146,10 @@ public final class AdminServer implements AutoCloseable {
 
     private AdminReply healthReply() {
         List<String> problems = problems();
-        return problems.isEmpty() ? AdminReply.text("ok\n") : AdminReply.error(503, String.join("\n", problems));
+        List<String> lines = new ArrayList<>(problems.isEmpty() ? List.of("ok") : problems);
+        doubts.forEach(more -> lines.addAll(more.get()));
+        String text = String.join("\n", lines);
+        return problems.isEmpty() ? AdminReply.text(text + "\n") : AdminReply.error(503, text);
     }
 
     private List<String> problems() {

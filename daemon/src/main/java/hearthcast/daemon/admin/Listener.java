@@ -11,6 +11,7 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.AdminToken;
 import hearthcast.client.cluster.Hosts;
+import hearthcast.common.io.Listening;
 import hearthcast.common.tls.Tls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,7 +78,7 @@ public final class Listener implements AutoCloseable {
             refusals.put(refusal, new LongAdder());
         }
         try {
-            server.bind(address, BACKLOG);
+            server.bind(Listening.only(address), BACKLOG);
         } catch (IOException e) {
             server.stop(0);
             throw new BadInput(
@@ -197,9 +198,11 @@ public final class Listener implements AutoCloseable {
             return refuse(Refusal.UNAUTHORIZED, 401, "the server does not accept this token or certificate");
         }
         String query = exchange.getRequestURI().getRawQuery();
+        InetSocketAddress caller = exchange.getRemoteAddress();
         try {
             try {
-                afterwards.add(route.gate.enter(new AdminRequest(query, new byte[0]), bodyBytes(exchange, route)));
+                afterwards.add(
+                        route.gate.enter(new AdminRequest(query, new byte[0], caller), bodyBytes(exchange, route)));
             } catch (IOException | BadInput refusal) {
                 discard(exchange.getRequestBody(), route.maxBodyBytes);
                 throw refusal;
@@ -208,7 +211,7 @@ public final class Listener implements AutoCloseable {
             if (body.length > route.maxBodyBytes) {
                 return refuse(Refusal.TOO_LARGE, 413, "the body is over " + route.maxBodyBytes + " bytes");
             }
-            return route.handler.handle(new AdminRequest(query, body));
+            return route.handler.handle(new AdminRequest(query, body, caller));
         } catch (BadInput e) {
             return refuse(Refusal.BAD_REQUEST, 400, String.valueOf(e.getMessage()));
         } catch (IOException e) {

@@ -35,7 +35,7 @@ public record Surroundings(Env env, Directory directory, Tactics tactics, Counte
     }
 
     Track track(long segment) {
-        return title(segment).tracks().get(SegmentKey.track(segment));
+        return Objects.requireNonNull(title(segment).track(SegmentKey.track(segment)));
     }
 
     long durationUs(long segment) {

@@ -28,6 +28,9 @@ public final class BenchCluster implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(100);
 
+    /** 400 Gbps, as for the fleet of 14 million boxes whose receipts the ledger must answer. */
+    private static final long FLEET_CAP_BYTES_PER_S = 50_000_000_000L;
+
     private final Children children = new Children();
     private final Map<Server, Child> started = new HashMap<>();
     private final Path dir;
@@ -50,6 +53,7 @@ public final class BenchCluster implements AutoCloseable {
     /** On free loopback ports. */
     public static ClusterSpec oneRegion(int schedulers, int shardsPerScheduler) {
         return new ClusterBuilder(ClusterBuilder.freePorts())
+                .capBytesPerS(FLEET_CAP_BYTES_PER_S)
                 .region(REGION, schedulers, shardsPerScheduler, Region.UNLIMITED)
                 .build();
     }

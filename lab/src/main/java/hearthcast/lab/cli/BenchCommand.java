@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
         name = "bench",
         description = "Measures one role under load from another process. Prints one JSON object as its last line.",
         subcommands = {BenchPlacementCommand.class, BenchLedgerCommand.class, BenchOriginCommand.class})
-final class BenchCommand {
+public final class BenchCommand {
     interface Bench {
         Map<String, Object> run(Consumer<String> progress) throws IOException;
     }

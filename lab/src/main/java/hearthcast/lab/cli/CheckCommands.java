@@ -22,14 +22,14 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-final class CheckCommands {
+public final class CheckCommands {
     private CheckCommands() {}
 
     @Command(
             name = "check",
             description =
                     "Checks a run's record against the five promises, and writes its report into the first folder.")
-    static final class Check implements Callable<Integer> {
+    public static final class Check implements Callable<Integer> {
         @Spec
         CommandSpec spec;
 
@@ -77,7 +77,7 @@ final class CheckCommands {
     @Command(
             name = "availability",
             description = "Replays a trace through the availability predictor and prints its accuracy as JSON.")
-    static final class Availability implements Runnable {
+    public static final class Availability implements Runnable {
         @Spec
         CommandSpec spec;
 

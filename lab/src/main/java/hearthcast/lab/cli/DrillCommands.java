@@ -27,11 +27,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-final class DrillCommands {
+public final class DrillCommands {
     private DrillCommands() {}
 
     @Command(name = "drill", description = "Runs a scenario in real time on real processes, and checks the promises.")
-    static final class RunDrill implements Callable<Integer> {
+    public static final class RunDrill implements Callable<Integer> {
         private static final int LARGEST_SHRINK = 1_024;
 
         @Spec
@@ -121,7 +121,7 @@ final class DrillCommands {
     }
 
     @Command(name = "drill-fleet", hidden = true, description = "One of a drill's fleet processes.")
-    static final class RunFleet implements Runnable {
+    public static final class RunFleet implements Runnable {
         @Parameters(index = "0")
         Path out;
 
@@ -135,7 +135,7 @@ final class DrillCommands {
     }
 
     @Command(name = "drill-server", hidden = true, description = "One of a drill's schedulers or origins.")
-    static final class RunServer implements Runnable {
+    public static final class RunServer implements Runnable {
         @Parameters(index = "0")
         Path out;
 
@@ -149,7 +149,7 @@ final class DrillCommands {
     }
 
     @Command(name = "drill-control", hidden = true, description = "One of a drill's control replicas.")
-    static final class RunControl implements Callable<Integer> {
+    public static final class RunControl implements Callable<Integer> {
         @Parameters(index = "0")
         Path out;
 

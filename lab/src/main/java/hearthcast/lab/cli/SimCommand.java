@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "sim", description = "Runs a scenario, or random fault schedules, in virtual time.")
-final class SimCommand implements Callable<Integer> {
+public final class SimCommand implements Callable<Integer> {
     private static final int MOST_RANDOM_RUNS = 10_000_000;
 
     @Spec

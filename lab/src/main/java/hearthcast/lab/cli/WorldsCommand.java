@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "worlds",
         description = "Simulates random worlds, and finds those in which viewers get less than they could.")
-final class WorldsCommand implements Callable<Integer> {
+public final class WorldsCommand implements Callable<Integer> {
     private static final String TABLE = "worlds.csv";
     private static final int MOST_WORLDS = 100_000;
     private static final int LEAST_BOXES = 100;

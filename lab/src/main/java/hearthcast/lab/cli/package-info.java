@@ -1,4 +1,4 @@
-/** The command line. */
+/** The commands that simulate, drill, check and measure. */
 @NullMarked
 package hearthcast.lab.cli;
 

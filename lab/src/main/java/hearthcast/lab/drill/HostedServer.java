@@ -12,8 +12,7 @@ import hearthcast.lab.rig.DriftingEnv;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.rig.SyntheticTitles;
-import hearthcast.lab.scenario.Scenario;
-import hearthcast.lab.world.Programme.LiveTitle;
+import hearthcast.lab.world.LiveShow;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -30,7 +29,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +47,7 @@ public final class HostedServer implements Wiring {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress side;
-    private final LongConsumer toHomes;
+    private final SideEgress datagrams;
 
     public HostedServer(Rig rig, String name) {
         this.rig = rig;
@@ -64,7 +62,7 @@ public final class HostedServer implements Wiring {
                 ? new SchedulerMeter(rig, cluster.spec().regionIndex(me.region()), recorder(""))
                 : null;
         side = new SideEgress(rig, recorder("-side"));
-        toHomes = me.role() == Role.ORIGIN ? side::beforeSending : placementMeter();
+        datagrams = me.role() == Role.ORIGIN ? side : new SideEgress(rig, recorder("-placement"));
     }
 
     /** Serves until the process is ended. */
@@ -80,7 +78,7 @@ public final class HostedServer implements Wiring {
 
     @Override
     public Node wire(Loop loop, Env real, Function<Env, ? extends Node> core) {
-        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, side, toHomes);
+        ServerWire wire = new ServerWire(rig, me, loop, real, overlay, meter, datagrams);
         double driftPpm = world.driftPpm(-1L - cluster.spec().servers().indexOf(me));
         return wire.around(core.apply(new DriftingEnv(real, driftPpm, wire)));
     }
@@ -99,15 +97,6 @@ public final class HostedServer implements Wiring {
                 .label(me.role().label() + rig.cluster().spec().servers().indexOf(me) + suffix + "-"
                         + System.currentTimeMillis());
         return CsvRecorder.durable(rig.dir().out(), writer, rig.plan().run(rig.world()));
-    }
-
-    private LongConsumer placementMeter() {
-        int schedulers = world.scenario().regions().stream()
-                .mapToInt(Scenario.Area::schedulers)
-                .sum();
-        PlacementEgress placement = new PlacementEgress(world.scenario().capBytesPerS(), schedulers);
-        SideEgress egress = new SideEgress(rig, recorder("-placement"));
-        return bytes -> egress.beforeSending(placement.covered(rig.nowUs(), bytes));
     }
 
     private OriginProcess startOrigin() throws IOException {
@@ -131,7 +120,7 @@ public final class HostedServer implements Wiring {
                 me,
                 cluster.dataDir(me),
                 new OriginProcess.Hooks(this, _ -> store, bytes -> beforeEgress(recorder, bytes), world.shrink()));
-        for (LiveTitle title : world.programme().liveTitles()) {
+        for (LiveShow title : world.programme().liveTitles()) {
             Thread.ofVirtual().start(() -> encode(title, origin));
         }
         Thread.ofVirtual().start(() -> countBids(origin, recorder("-bids")));
@@ -159,13 +148,11 @@ public final class HostedServer implements Wiring {
     }
 
     /** Stands for the encoder. After a restart it carries on from the newest segment. */
-    private void encode(LiveTitle title, OriginProcess origin) {
+    private void encode(LiveShow title, OriginProcess origin) {
         rig.awaitTime(title.firstPublishedUs());
-        for (int sequence = Math.max(0, title.newestAt(rig.nowUs())); sequence < title.segments(); sequence++) {
-            rig.awaitTime(title.publishedUs(sequence));
-            for (int track = 0; track <= world.programme().indexTrack(); track++) {
-                origin.published(SegmentKey.of(title.id(), track, sequence));
-            }
+        for (int part = Math.max(0, title.newestAt(rig.nowUs())); part < title.parts(); part++) {
+            rig.awaitTime(title.publishedUs(part));
+            title.edges(part).forEach(origin::published);
         }
     }
 
@@ -177,7 +164,6 @@ public final class HostedServer implements Wiring {
         }
         return title < world.scenario().catalog().titles()
                 ? sequence < world.scenario().catalog().segmentsPerTitle()
-                : world.programme().liveTitles().stream()
-                        .anyMatch(live -> live.id() == title && sequence <= live.newestAt(rig.nowUs()));
+                : world.programme().liveTitles().stream().anyMatch(live -> live.isPublished(segment, rig.nowUs()));
     }
 }

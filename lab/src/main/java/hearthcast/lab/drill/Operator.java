@@ -5,8 +5,10 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Balance;
 import hearthcast.lab.record.Recorder;
+import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.world.World;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.ledger.LedgerClient;
@@ -42,8 +44,12 @@ final class Operator implements AutoCloseable {
         ledger = new LedgerClient(cluster);
     }
 
-    /** Lists the on-demand titles, and waits until every server has them. */
+    /** Loads any table of ISPs, lists the on-demand titles, and waits until every server has them. */
     void loadCatalog() throws IOException, InterruptedException {
+        IspTable isps = world.providers().table(Overlay.MOST_LANES);
+        if (isps.size() > 0) {
+            persist(() -> control.setIsps(isps));
+        }
         persist(() -> control.load(world.programme().yesterday().titles()));
         persist(() -> {
             var behind = control.awaitServers(control.listing().version(), Duration.ofSeconds(10));

@@ -15,7 +15,6 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.Sender;
-import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ final class ServerWire implements Sender {
     private final Overlay overlay;
     private final @Nullable SchedulerMeter meter;
     private final SideEgress egress;
-    private final LongConsumer toHomes;
     private final DatagramPaths paths;
     private final DelayLine line;
     private final int region;
@@ -50,15 +48,13 @@ final class ServerWire implements Sender {
             Env real,
             Overlay overlay,
             @Nullable SchedulerMeter meter,
-            SideEgress egress,
-            LongConsumer toHomes) {
+            SideEgress egress) {
         this.rig = rig;
         this.me = me;
         this.real = real;
         this.overlay = overlay;
         this.meter = meter;
         this.egress = egress;
-        this.toHomes = toHomes;
         ClusterSpec spec = rig.cluster().spec();
         paths = new DatagramPaths(rig.world().scenario().network(), spec);
         line = new DelayLine(loop);
@@ -109,7 +105,7 @@ final class ServerWire implements Sender {
     }
 
     private void sendHome(long from, long to, DirectBuffer datagram, int length) {
-        toHomes.accept(length + HEADER_BYTES);
+        egress.beforeSending(length + HEADER_BYTES);
         long waitUs = waitUs();
         long socket = overlay.socketOf(to);
         if (waitUs != DatagramBudget.DROPPED && socket != 0) {

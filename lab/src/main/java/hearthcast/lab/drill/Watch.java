@@ -32,7 +32,15 @@ final class Watch {
         this.servers = servers;
         String heap = (plan.fleetHeapBytes() >> 20) + "m";
         // The first touch of a page is slow, above all in a virtual machine, so it happens before the drill.
-        List<String> flags = List.of("-XX:+UseZGC", "-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch");
+        List<String> flags =
+                new ArrayList<>(List.of("-XX:+UseZGC", "-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch"));
+        // Cold code counts its branches and calls in memory that every lane shares, which saturated the machine just as
+        // all
+        // viewers began. A real box runs without those counts too. See journal/one-queue.md.
+        flags.add("-XX:+UnlockDiagnosticVMOptions");
+        for (String counted : List.of("Branches", "Calls", "VirtualCalls", "InlinedCalls", "Checkcasts")) {
+            flags.add("-XX:-C1Profile" + counted);
+        }
         fleets = IntStream.range(0, plan.fleets())
                 .mapToObj(index -> children.start(
                         FLEET + index,

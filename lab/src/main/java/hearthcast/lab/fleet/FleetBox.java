@@ -114,7 +114,10 @@ final class FleetBox {
         public Reader reader(long segment, int first, int end) {
             TokenCache.Relayed held = disk.relayed(segment, first, end);
             if (held == null) {
-                return SegmentStore.super.reader(segment, first, end);
+                SegmentStore published = lane.fleet().titles()::read;
+                return disk.has(segment, first, end)
+                        ? published.reader(segment, first, end)
+                        : SegmentStore.super.reader(segment, first, end);
             }
             return done -> done.accept(Stretch.ofPart(held.part(), held.first(), first, end));
         }

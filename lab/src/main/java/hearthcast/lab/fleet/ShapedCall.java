@@ -28,6 +28,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     private final long address;
     private final Ticket ticket;
     private final boolean crossesRegions;
+    private final boolean crossesIsps;
     private final boolean isCentral;
     private final int rttUs;
     private final int rebindsBefore;
@@ -49,6 +50,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         rebindsBefore = session.rebinds();
         isCentral = ticket.isCentral();
         crossesRegions = !isCentral && world.region(World.home(ticket.box())) != session.region();
+        crossesIsps = !isCentral && world.providers().differ(World.home(ticket.box()), World.home(ticket.holder()));
         rttUs = world.scenario().network().peerRttUs();
         if (!lane.isOpenForTransfers()) {
             return;
@@ -109,6 +111,12 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         if (!isCentral && (receivedBytes > 0 || proof.bytes() > 0)) {
             lane.carried(ticket, LeaseBytes.RECEIVED, Math.max(0, receivedBytes - Manifest.BYTES));
             lane.carried(ticket, LeaseBytes.PROVEN, proof.bytes());
+        }
+        if (!isCentral && receivedBytes > Manifest.BYTES) {
+            lane.count(Measure.PEER_BYTES, session.region(), receivedBytes - Manifest.BYTES);
+            if (crossesIsps) {
+                lane.count(Measure.CROSS_ISP_BYTES, session.region(), receivedBytes - Manifest.BYTES);
+            }
         }
         if (crossesRegions && receivedBytes > Manifest.BYTES) {
             lane.count(Measure.CROSS_REGION_BYTES, session.region(), receivedBytes - Manifest.BYTES);

@@ -10,6 +10,9 @@ public enum Measure {
     /** Received by viewers and not played. */
     WASTED_BYTES,
     CROSS_REGION_BYTES,
+    /** All that one home got from another, and the part of that between two ISPs. */
+    PEER_BYTES,
+    CROSS_ISP_BYTES,
     COPIED_BYTES,
     /** Messages that asked a scheduler for a source for a player. */
     ASKS,
@@ -36,7 +39,11 @@ public enum Measure {
     /** Times that a live player was due to reload its playlist. */
     RELOADS,
     /** Those at which it was over three segments old, so that a real player would have run dry. */
-    STALE_RELOADS;
+    STALE_RELOADS,
+    /** Requests for a live title, and those of them that were played on the top rung and below it. */
+    LIVE_REQUESTS,
+    LIVE_ON_TOP,
+    LIVE_DOWNGRADED;
 
     /** What a sound core never does. */
     public static final List<Measure> BREACHES =

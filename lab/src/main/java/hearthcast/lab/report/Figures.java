@@ -69,6 +69,11 @@ final class Figures {
         }
         json.put("worst_10s_refused_per_100k", requests == 0 ? null : ratio(worst * PER_100K, 1));
         score.reasons().forEach(json.putObject("refused_by_reason")::put);
+        long live = measured(Measure.LIVE_REQUESTS);
+        long lowered = measured(Measure.LIVE_DOWNGRADED);
+        json.put("live_requests", live);
+        json.put("live_refused_per_100k", ratio((live - lowered - measured(Measure.LIVE_ON_TOP)) * PER_100K, live));
+        json.put("live_downgraded_per_100k", ratio(lowered * PER_100K, live));
     }
 
     private double worstWindow(int region) {
@@ -88,6 +93,7 @@ final class Figures {
         json.put("central_share", ratio((double) score.scoredSum(Score.EGRESS_BYTES), played));
         json.put("central_played_share", ratio((double) measured(Measure.PLAYED_CENTRAL_BYTES), played));
         json.put("cross_region_share", ratio((double) measured(Measure.CROSS_REGION_BYTES), played));
+        json.put("cross_isp_share", ratio((double) measured(Measure.CROSS_ISP_BYTES), measured(Measure.PEER_BYTES)));
         json.put("copy_share", ratio((double) measured(Measure.COPIED_BYTES), played));
         json.put("waste_share", ratio((double) measured(Measure.WASTED_BYTES), played));
         json.put("central_peak_over_cap", ratio((double) context.busiestSecondBytes(), run.capBytesPerS()));

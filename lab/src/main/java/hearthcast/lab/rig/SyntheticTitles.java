@@ -1,6 +1,10 @@
 package hearthcast.lab.rig;
 
 import hearthcast.common.io.Sha256;
+import hearthcast.core.catalog.Nonce;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.lab.world.WarmCaches;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.transport.media.Manifest;
@@ -30,12 +34,17 @@ public final class SyntheticTitles {
 
     private final World world;
     private final Signer signer;
+
+    /** Whether shelves may be cut. Other drills are spared the parity, which is made afresh for every upload. */
+    private final boolean isCoded;
+
     private final AtomicReferenceArray<@Nullable Keyed<Segment>> segments;
     private final AtomicReferenceArray<@Nullable Keyed<byte[]>> hashes = new AtomicReferenceArray<>(RECENT_HASHES);
 
     public SyntheticTitles(World world, Signer signer) {
         this.world = world;
         this.signer = signer;
+        isCoded = WarmCaches.areCut(world);
         int largest = world.programme().tracks().getFirst().segmentBytes();
         segments = new AtomicReferenceArray<>(Math.clamp(RECENT_BYTES / largest, 1, RECENT_SEGMENTS));
     }
@@ -56,12 +65,16 @@ public final class SyntheticTitles {
     public Segment segment(long key) {
         Segment segment = recall(segments, key);
         if (segment == null) {
-            segment = signer.sign(key, content(key));
+            Title title = isCoded ? world.programme().onDemand().title(SegmentKey.title(key)) : null;
+            segment = signer.sign(key, title == null ? Nonce.NONE : title.nonce(), content(key), title != null);
             remember(segments, key, segment);
-            remember(
-                    hashes,
-                    key,
-                    Objects.requireNonNull(Manifest.parse(segment.manifest())).hash());
+            if (title == null) {
+                remember(
+                        hashes,
+                        key,
+                        Objects.requireNonNull(Manifest.parse(segment.manifest()))
+                                .hash());
+            }
         }
         return segment;
     }

@@ -45,9 +45,13 @@ public sealed interface Event {
 
     record BoxesPaused(long atUs, int region, double share, long forUs) implements OnBoxes {}
 
-    /** {@code announcedUs} is how long before {@code atUs} the audience is announced, or {@link #NEVER}. */
-    record Live(long atUs, int region, int joins, long overUs, long forUs, long behindLiveUs, long announcedUs)
-            implements Crowd {}
+    /** {@code announcedUs} is how long before {@code atUs} the audience is announced, or {@link #NEVER}. {@code partUs} is 0 without parts. */
+    record Live(
+            long atUs, int region, int joins, long overUs, long forUs, long behindLiveUs, long announcedUs, int partUs)
+            implements Crowd {
+        /** A segment that comes in parts is asked for this long before its first is due. */
+        public static final int LEAD_US = 1_500_000;
+    }
 
     /** Rank 1 is today's most popular title. */
     record TitleSurge(long atUs, int region, int joins, long overUs, int rank) implements Crowd {}

@@ -17,7 +17,7 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes) 
         BOXES_OFFLINE("region share over_s class back_after_s habit"),
         BOXES_SLOW("region share uplink_share for_s"),
         BOXES_PAUSED("region share for_s"),
-        LIVE_EVENT("joins over_s for_s behind_live_s region announced_s"),
+        LIVE_EVENT("joins over_s for_s behind_live_s region announced_s part_s"),
         TITLE_SURGE("rank joins over_s region"),
         KILL("role index region back_after_s disk"),
         PAUSE("role index region for_s"),
@@ -64,7 +64,8 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes) 
                         table.seconds("over_s"),
                         table.seconds("for_s"),
                         table.seconds("behind_live_s"),
-                        table.seconds("announced_s", Event.NEVER));
+                        table.seconds("announced_s", Event.NEVER),
+                        table.has("part_s") ? (int) table.seconds("part_s", 0.1, library.segmentUs() / 1e6) : 0);
             case TITLE_SURGE ->
                 new Event.TitleSurge(
                         atUs,

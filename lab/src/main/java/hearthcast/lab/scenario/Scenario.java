@@ -40,6 +40,12 @@ public record Scenario(
         return ScenarioReader.parse(toml, source);
     }
 
+    /** No request's deadline is later. */
+    public long lastDeadlineUs() {
+        boolean hasParts = events.stream().anyMatch(event -> event instanceof Event.Live show && show.partUs() > 0);
+        return durationUs + Math.max(viewers.deadlineUs(), hasParts ? Event.Live.LEAD_US + catalog.segmentUs() : 0);
+    }
+
     public Scenario withSeed(long other) {
         return new Scenario(
                 name,
@@ -115,6 +121,16 @@ public record Scenario(
     }
 
     /**
+     * The keys of {@code [network]} that begin with {@code isp_}.
+     *
+     * @param neverLend with {@code neverCross}, the places in {@code shares} of the ISPs that the operator has marked
+     */
+    public record Isps(List<Double> shares, List<Integer> neverLend, List<Integer> neverCross) {
+        /** The operator loads no table. */
+        public static final Isps NONE = new Isps(List.of(), List.of(), List.of());
+    }
+
+    /**
      * The {@code [network]} table.
      *
      * @param crossRegionBytesPerS {@link Long#MAX_VALUE} if unlimited
@@ -130,7 +146,8 @@ public record Scenario(
             double goodput,
             double unreachableShare,
             double clockDriftPpm,
-            Routers routers) {
+            Routers routers,
+            Isps isps) {
         /** Draws the further delay of one datagram, or of one transfer's start. */
         public long drawJitterUs(RandomGenerator random) {
             return jitterUs == 0 ? 0 : (long) (-jitterUs * StrictMath.log1p(-random.nextDouble()));

@@ -1,6 +1,6 @@
 package hearthcast.lab.scenario;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.toml.Table;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.SegmentKey;
@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Turns TOML into a {@link Scenario}. */
@@ -118,7 +119,7 @@ final class ScenarioReader {
 
     private static Network network(Table table) {
         table.allowing("peer_rtt_ms scheduler_rtt_ms cross_region_rtt_ms cross_region_mbps loss unreachable_share"
-                + " goodput jitter_ms clock_drift_ppm nat ipv6_share");
+                + " goodput jitter_ms clock_drift_ppm nat ipv6_share isp_shares isp_never_lends isp_never_crosses");
         return new Network(
                 delayUs(table, "peer_rtt_ms"),
                 delayUs(table, "scheduler_rtt_ms"),
@@ -129,7 +130,22 @@ final class ScenarioReader {
                 table.number("goodput", 0.02, 1, 0),
                 table.shareOrZero("unreachable_share"),
                 table.number("clock_drift_ppm", 0, 500_000, 0),
-                routers(table));
+                routers(table),
+                isps(table));
+    }
+
+    private static Scenario.Isps isps(Table network) {
+        if (Stream.of("isp_shares", "isp_never_lends", "isp_never_crosses").noneMatch(network::has)) {
+            return Scenario.Isps.NONE;
+        }
+        List<Double> shares = network.shares("isp_shares");
+        double total = shares.stream().mapToDouble(Double::doubleValue).sum();
+        if (Math.abs(total - 1) > SHARE_TOLERANCE + 1e-9) {
+            throw network.problem("isp_shares", "add up to " + (float) total + ", not 1");
+        }
+        Function<String, List<Integer>> marked =
+                key -> network.has(key) ? network.wholes(key, 0, shares.size() - 1) : List.of();
+        return new Scenario.Isps(shares, marked.apply("isp_never_lends"), marked.apply("isp_never_crosses"));
     }
 
     private static Scenario.Routers routers(Table network) {

@@ -1,6 +1,7 @@
 package hearthcast.lab.sim;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.lab.baseline.BaselineCounter;
@@ -55,7 +56,8 @@ record BaselinePolicy(String name, Tactics tactics) implements Policy {
     }
 
     @Override
-    public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
+    public OriginCore origin(
+            Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
         Surroundings around = surroundings(env, directory);
         PlainOrigin origin = new PlainOrigin(around, limiter);
         return new OriginCore(origin, origin, origin::onPublished, around.counters());

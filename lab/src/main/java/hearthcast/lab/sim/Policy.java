@@ -1,6 +1,7 @@
 package hearthcast.lab.sim;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.viewer.Viewer;
@@ -27,8 +28,13 @@ public interface Policy {
 
     String name();
 
-    /** Whether it uses leases and receipts at all. */
+    /** Whether it uses leases and receipts at all. Only then do its schedulers' datagrams count under the cap. */
     boolean leased();
+
+    /** Whether its boxes can serve slivers. Otherwise their warm caches have whole copies in the same space. */
+    default boolean takesSlivers() {
+        return false;
+    }
 
     /** Called on every start of a home. {@code box} is its disk, or null for a viewer. */
     HomeCore home(
@@ -38,5 +44,5 @@ public interface Policy {
     ShardCore shard(Env env, int region, int index, Directory directory, Keyring keys);
 
     /** Called on every start of the origin. The simulator paces its bytes through {@code limiter}. */
-    OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter);
+    OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations);
 }

@@ -1,6 +1,7 @@
 package hearthcast.lab.sim;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
@@ -23,6 +24,11 @@ public record ProductPolicy(String name, Tuning tuning) implements Policy {
     }
 
     @Override
+    public boolean takesSlivers() {
+        return true;
+    }
+
+    @Override
     public HomeCore home(
             Env env,
             Credentials me,
@@ -41,8 +47,9 @@ public record ProductPolicy(String name, Tuning tuning) implements Policy {
     }
 
     @Override
-    public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
-        Origin origin = new Origin(env, () -> keys, directory, limiter);
+    public OriginCore origin(
+            Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+        Origin origin = new Origin(env, () -> keys, directory, limiter, reservations);
         return new OriginCore(origin, origin, origin::onPublished, origin.counters());
     }
 }

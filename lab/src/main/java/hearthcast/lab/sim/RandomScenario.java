@@ -98,7 +98,8 @@ final class RandomScenario {
                         0,
                         oneOf(0.0, 0.0, 0.05),
                         oneOf(0, 100, Tuning.MAX_DRIFT_PPM, Tuning.MAX_DRIFT_PPM),
-                        routers()),
+                        routers(),
+                        Scenario.Isps.NONE),
                 regions,
                 List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
                 Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
@@ -185,7 +186,8 @@ final class RandomScenario {
                         random.nextLong(10_000_000),
                         HEALED_US - atUs,
                         random.nextLong(15_000_000),
-                        oneOf(Event.NEVER, 20_000_000L));
+                        oneOf(Event.NEVER, 20_000_000L),
+                        0);
             case 5 -> new Event.TitleSurge(atUs, region, 2, forUs, random.nextInt(library.titles()) + 1);
             case 6, 7 -> new Event.Kill(atUs, target(region), forUs, oneOf(Event.Disk.values()));
             case 8, 9 -> new Event.Pause(atUs, target(region), forUs);

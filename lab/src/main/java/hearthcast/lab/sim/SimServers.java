@@ -8,6 +8,7 @@ import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
+import hearthcast.core.isp.IspTable;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import hearthcast.core.origin.EgressLimiter;
@@ -15,8 +16,8 @@ import hearthcast.lab.scenario.Event;
 import hearthcast.lab.scenario.Scenario.Area;
 import hearthcast.lab.sim.net.Incarnation;
 import hearthcast.lab.sim.net.Machine;
+import hearthcast.lab.world.LiveShow;
 import hearthcast.lab.world.Programme;
-import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.protocol.Counters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ final class SimServers implements Directory {
     private final Quorum control;
     private final Accounts accounts = new Accounts();
     private final Topology topology;
+    private final SimSenders senders;
+    private final IspTable isps;
     private int shards;
     private Catalog catalog;
     private LongConsumer tellOrigin = _ -> {};
@@ -46,6 +49,7 @@ final class SimServers implements Directory {
     SimServers(Studio studio) {
         this.studio = studio;
         programme = studio.world.programme();
+        isps = studio.world.providers().table(1);
         catalog = programme.catalogAt(Studio.BOOT_US);
         List<Region> regions = new ArrayList<>();
         for (Area area : studio.world.scenario().regions()) {
@@ -63,6 +67,7 @@ final class SimServers implements Directory {
                 .map(member -> member.machine().address())
                 .toList();
         topology = new Topology(regions, List.of(origin.machine().address()), List.of(replicas), true);
+        senders = new SimSenders(studio, topology);
     }
 
     @Override
@@ -75,10 +80,15 @@ final class SimServers implements Directory {
         return catalog;
     }
 
+    @Override
+    public IspTable isps() {
+        return isps;
+    }
+
     void start() {
         all().forEach(SimServer::start);
         studio.lanes.every(SYNC_US, this::syncCatalog);
-        for (LiveTitle title : programme.liveTitles()) {
+        for (LiveShow title : programme.liveTitles()) {
             publish(title, title.newestAt(studio.lanes.nowUs()) + 1);
         }
     }
@@ -123,8 +133,7 @@ final class SimServers implements Directory {
         }
         int sequence = SegmentKey.sequence(segment);
         return title.live()
-                ? programme.liveTitles().stream()
-                        .anyMatch(live -> live.id() == title.id() && sequence <= live.newestAt(nowUs))
+                ? programme.liveTitles().stream().anyMatch(live -> live.isPublished(segment, nowUs))
                 : sequence < title.tracks().getFirst().segments();
     }
 
@@ -159,20 +168,28 @@ final class SimServers implements Directory {
     }
 
     private List<Counters<?>> startShard(int region, int index, Incarnation process) {
-        Policy.ShardCore core = studio.policy.shard(process, region, index, this, studio.keys);
-        process.start(core.node(), null);
-        return List.of(core.counters());
+        List<Counters<?>> counters = new ArrayList<>();
+        senders.start(topology.regions().get(region).shards().get(index), process, env -> {
+            Policy.ShardCore core = studio.policy.shard(env, region, index, this, studio.keys);
+            counters.add(core.counters());
+            return core.node();
+        });
+        return counters;
     }
 
     private List<Counters<?>> startLedger(int index, Incarnation process) {
-        Front front = new Front(
-                process,
-                0,
-                index,
-                () -> studio.keys,
-                ledger.log(index, process, entry -> accounts.apply(ByteBuffer.wrap(entry))));
-        process.start(front, null);
-        return List.of(front.counters());
+        List<Counters<?>> counters = new ArrayList<>();
+        senders.start(topology.ledgerGroups().getFirst().get(index), process, env -> {
+            Front front = new Front(
+                    env,
+                    0,
+                    index,
+                    () -> studio.keys,
+                    ledger.log(index, process, entry -> accounts.apply(ByteBuffer.wrap(entry))));
+            counters.add(front.counters());
+            return front;
+        });
+        return counters;
     }
 
     private List<Counters<?>> startOrigin(Incarnation process) {
@@ -180,7 +197,8 @@ final class SimServers implements Directory {
         ShareLease<Incarnation> lease = new ShareLease<>(0, CapTable.ofOne(process, cap), process.nowUs());
         // A lone origin is its own quorum, so its lease never changes.
         EgressLimiter limiter = new EgressLimiter(lease.bytesPerS(process.nowUs()), process.nowUs());
-        Policy.OriginCore core = studio.policy.origin(process, this, studio.keys, limiter);
+        Policy.OriginCore core =
+                studio.policy.origin(process, this, studio.keys, limiter, senders.atOrigin(process, cap, limiter));
         process.start(core.node(), core.source());
         studio.transfers.originStarted(process, limiter);
         tellOrigin = segment -> process.call(() -> core.onPublished().accept(segment));
@@ -198,22 +216,19 @@ final class SimServers implements Directory {
         }
     }
 
-    private void publish(LiveTitle title, int sequence) {
-        if (sequence < title.segments()) {
-            studio.lanes.at(title.publishedUs(sequence), () -> {
+    private void publish(LiveShow title, int part) {
+        if (part < title.parts()) {
+            studio.lanes.at(title.publishedUs(part), () -> {
                 announceNewest(title);
-                publish(title, sequence + 1);
+                publish(title, part + 1);
             });
         }
     }
 
     /** As in the origin's process, the core hears only of titles that its catalogue marks live. */
-    private void announceNewest(LiveTitle title) {
-        int sequence = title.newestAt(studio.lanes.nowUs());
-        if (sequence >= 0 && catalog.title(title.id()) != null) {
-            for (int track = 0; track <= programme.indexTrack(); track++) {
-                tellOrigin.accept(SegmentKey.of(title.id(), track, sequence));
-            }
+    private void announceNewest(LiveShow title) {
+        if (catalog.title(title.id()) != null) {
+            title.edges(title.newestAt(studio.lanes.nowUs())).forEach(tellOrigin);
         }
     }
 }

@@ -39,7 +39,7 @@ final class Simulation {
         scenario = world.scenario();
         studio = new Studio(world, policy, layout, lanes, this::has);
         servers = new SimServers(studio);
-        List<BoxDisk> disks = disks();
+        List<BoxDisk> disks = disks(policy);
         for (int home = 0; home < world.homes(); home++) {
             households.add(new SimHome(
                     studio,
@@ -63,7 +63,7 @@ final class Simulation {
                 studio.lanes.at(fault.atUs(), () -> apply(event, fault));
             }
         }
-        long lastEndUs = scenario.durationUs() + scenario.viewers().deadlineUs();
+        long lastEndUs = scenario.lastDeadlineUs();
         while (studio.lanes.nowUs() <= lastEndUs + 1) {
             runSecond(eachSecond);
         }
@@ -101,7 +101,7 @@ final class Simulation {
         return households.get(home);
     }
 
-    private List<BoxDisk> disks() {
+    private List<BoxDisk> disks(Policy policy) {
         Catalog onDemand = world.programme().onDemand();
         List<BoxDisk> disks = IntStream.range(0, world.boxes())
                 .parallel()
@@ -116,6 +116,7 @@ final class Simulation {
                     world,
                     region,
                     shards,
+                    policy.takesSlivers(),
                     (box, shelves) -> disks.get(box).cache().warm(shelves));
         });
         return disks;

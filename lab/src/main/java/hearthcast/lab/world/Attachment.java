@@ -1,5 +1,6 @@
 package hearthcast.lab.world;
 
+import hearthcast.core.isp.Prefix;
 import hearthcast.protocol.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,13 @@ public final class Attachment {
             return Address.low(address) == 1 ? Address.high(address) - IPV6_PREFIX : -1;
         }
         return (Integer.toUnsignedLong(Address.ipv4(address)) - FIRST_IPV4) >> 1;
+    }
+
+    /** The addresses, of both families, of the numbers that differ from this one only in so many low bits. */
+    static List<Prefix> prefixes(int number, int bits) {
+        return List.of(
+                Prefix.ofIpv4(FIRST_IPV4 + 2 * number, Integer.SIZE - 1 - bits),
+                new Prefix(true, IPV6_PREFIX + number, 0, Long.SIZE - bits));
     }
 
     /** An attachment's address, or any of IPv4, in a form that another process can {@link #unpack}. */

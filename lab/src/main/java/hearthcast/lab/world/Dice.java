@@ -25,7 +25,8 @@ record Dice(long seed) {
         ROUTER,
         REBIND,
         BUSY,
-        NEW_TITLES
+        NEW_TITLES,
+        ISP
     }
 
     long bits(Use use, long subject, long detail) {

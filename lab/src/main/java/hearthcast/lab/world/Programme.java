@@ -1,6 +1,7 @@
 package hearthcast.lab.world;
 
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -21,24 +22,6 @@ import java.util.stream.Collectors;
 
 /** The titles: what the product is told of them, how popular they really are today, and when live segments appear. */
 public final class Programme {
-    /**
-     * A live event's title. Segment {@code n} of every track is published at {@link #publishedUs}.
-     *
-     * @param listedUs when it enters the catalogue
-     * @param announcedUs from when the catalogue carries its audience, or {@link Long#MAX_VALUE}
-     */
-    public record LiveTitle(
-            int id, int event, long listedUs, long announcedUs, long firstPublishedUs, int segmentUs, int segments) {
-        public long publishedUs(int sequence) {
-            return firstPublishedUs + (long) sequence * segmentUs;
-        }
-
-        /** The newest segment published by this time, or -1. */
-        public int newestAt(long atUs) {
-            return Math.clamp(Math.floorDiv(atUs - firstPublishedUs, segmentUs), -1, segments - 1);
-        }
-    }
-
     /** Of a short window. With a longer one, homes fetch deltas, which are smaller. */
     public static final int INDEX_BYTES = 4_000;
 
@@ -48,7 +31,7 @@ public final class Programme {
     private final Catalog allOnDemand;
     private final int[] titleOfRank;
     private final double[] shareUpToRank;
-    private final List<LiveTitle> live = new ArrayList<>();
+    private final List<LiveShow> live = new ArrayList<>();
     private final NavigableMap<Long, Catalog> editions = new TreeMap<>();
 
     Programme(Scenario scenario, int shrink, Dice dice) {
@@ -87,10 +70,10 @@ public final class Programme {
         if (library.newTitles() > 0) {
             editions.put(0L, edition(onDemand, 0));
         }
-        for (LiveTitle title : live) {
-            editions.put(title.listedUs, edition(onDemand, title.listedUs));
-            if (title.announcedUs != Long.MAX_VALUE) {
-                editions.put(title.announcedUs, edition(onDemand, title.announcedUs));
+        for (LiveShow title : live) {
+            editions.put(title.listedUs(), edition(onDemand, title.listedUs()));
+            if (title.announcedUs() != Long.MAX_VALUE) {
+                editions.put(title.announcedUs(), edition(onDemand, title.announcedUs()));
             }
         }
     }
@@ -108,7 +91,29 @@ public final class Programme {
     /** Of any segment, an index too. */
     public int bytes(long segment) {
         int track = SegmentKey.track(segment);
+        if (track > indexTrack()) {
+            return liveTitle(segment).bytes(SegmentKey.sequence(segment), bytes(whole(segment)));
+        }
         return (track == indexTrack() ? index : tracks.get(track)).segmentBytes();
+    }
+
+    /** The segment that a part is of, or else the same. */
+    long whole(long key) {
+        int track = SegmentKey.track(key);
+        return track <= indexTrack()
+                ? key
+                : SegmentKey.of(
+                        SegmentKey.title(key),
+                        Track.segmentsOf(track),
+                        SegmentKey.sequence(key) / liveTitle(key).partsPerSegment());
+    }
+
+    boolean isLive(long key) {
+        return SegmentKey.title(key) >= scenario.catalog().titles();
+    }
+
+    LiveShow liveTitle(long key) {
+        return live.get(SegmentKey.title(key) - scenario.catalog().titles());
     }
 
     /** What control would be serving at this time. The same object is returned until the next change. */
@@ -132,7 +137,7 @@ public final class Programme {
         return List.copyOf(editions.tailMap(Long.MIN_VALUE, false).keySet());
     }
 
-    public List<LiveTitle> liveTitles() {
+    public List<LiveShow> liveTitles() {
         return live;
     }
 
@@ -189,32 +194,57 @@ public final class Programme {
         List<Title> titles = new ArrayList<>();
         for (int rank = 0; rank < count; rank++) {
             int id = titleOfRank[rank];
-            titles.add(new Title(id, "title-" + id, ladder, false, weights[rank] / totalWeight, 0));
+            titles.add(new Title(id, "title-" + id, ladder, false, weights[rank] / totalWeight, 0)
+                    .withNonce(new Nonce(1, id))
+                    .withParity(true));
         }
         return titles;
     }
 
-    private LiveTitle liveTitle(int id, int event, Event.Live show) {
+    private LiveShow liveTitle(int id, int event, Event.Live show) {
         int segmentUs = scenario.catalog().segmentUs();
         long firstUs = show.atUs() - show.behindLiveUs();
         long announcedUs = show.announcedUs() == Event.NEVER ? Long.MAX_VALUE : show.atUs() - show.announcedUs();
         long endUs = Math.min(show.atUs() + show.forUs(), scenario.durationUs());
-        int segments = Math.clamp(Math.ceilDiv(endUs - firstUs, segmentUs), 0, Integer.MAX_VALUE);
-        return new LiveTitle(id, event, Math.min(firstUs, announcedUs), announcedUs, firstUs, segmentUs, segments);
+        int segments = Math.clamp(
+                Math.ceilDiv(endUs + (show.partUs() > 0 ? Event.Live.LEAD_US : 0) - firstUs, segmentUs),
+                0,
+                Integer.MAX_VALUE);
+        return new LiveShow(
+                id,
+                event,
+                Math.min(firstUs, announcedUs),
+                announcedUs,
+                firstUs,
+                segmentUs,
+                show.partUs(),
+                segments,
+                tracks.size());
+    }
+
+    private List<Track> ladder(LiveShow title) {
+        int partMs = title.hasParts() ? title.segmentUs() / title.partsPerSegment() / 1_000 : 0;
+        List<Track> ladder = tracks.stream()
+                .map(track -> new Track(
+                                track.kbps(),
+                                track.segmentBytes(),
+                                track.segmentMs(),
+                                0,
+                                track.lower(),
+                                track.largestBytes())
+                        .withPartMs(partMs))
+                .collect(Collectors.toCollection(ArrayList::new));
+        ladder.add(index);
+        return ladder;
     }
 
     private Catalog edition(List<Title> onDemand, long atUs) {
-        List<Track> ladder = tracks.stream()
-                .map(track -> new Track(
-                        track.kbps(), track.segmentBytes(), track.segmentMs(), 0, track.lower(), track.largestBytes()))
-                .collect(Collectors.toCollection(ArrayList::new));
-        ladder.add(index);
         List<Title> titles = new ArrayList<>(onDemand);
         titles.removeIf(title -> atUs < 0 && isNew(title.id()));
-        for (LiveTitle title : live) {
-            if (title.listedUs <= atUs && scenario.events().get(title.event) instanceof Event.Live show) {
-                int audience = title.announcedUs <= atUs ? show.joins() : 0;
-                titles.add(new Title(title.id, "live-" + title.id, ladder, true, 0, audience));
+        for (LiveShow title : live) {
+            if (title.listedUs() <= atUs && scenario.events().get(title.event()) instanceof Event.Live show) {
+                int audience = title.announcedUs() <= atUs ? show.joins() : 0;
+                titles.add(new Title(title.id(), "live-" + title.id(), ladder(title), true, 0, audience));
             }
         }
         return Catalog.of(titles);

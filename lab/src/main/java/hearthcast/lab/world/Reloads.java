@@ -6,7 +6,6 @@ import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.Recorder;
-import hearthcast.lab.world.Programme.LiveTitle;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.transfer.Segment;
 
@@ -20,7 +19,7 @@ final class Reloads {
     /** A player starts this many segments from its playlist's end (RFC 8216, 6.3.3). */
     private static final int MOST_BEHIND = 3;
 
-    private final LiveTitle live;
+    private final LiveShow live;
     private final Recorder recorder;
     private final int region;
     private final int newestAtStart;
@@ -38,14 +37,14 @@ final class Reloads {
         live = world.programme()
                 .liveTitles()
                 .get(title - world.scenario().catalog().titles());
-        newestAtStart = live.newestAt(stage.nowUs());
+        newestAtStart = live.newestSegmentAt(stage.nowUs());
         next = SegmentKey.of(title, world.programme().indexTrack(), 0);
     }
 
     void onSegmentDue() {
         int listed = Math.max(newestAtStart, SegmentKey.sequence(next) - 1);
         recorder.count(Measure.RELOADS, region, stage.nowUs(), 1);
-        if (live.newestAt(stage.nowUs()) - listed > MOST_BEHIND) {
+        if (live.newestSegmentAt(stage.nowUs()) - listed > MOST_BEHIND) {
             recorder.count(Measure.STALE_RELOADS, region, stage.nowUs(), 1);
         }
         reload(stage.nowUs() + segmentUs / 2);

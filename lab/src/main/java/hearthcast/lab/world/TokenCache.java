@@ -5,6 +5,8 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Sliver;
+import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,6 +78,12 @@ public final class TokenCache implements Cache {
 
     public boolean has(long segment) {
         return Shelf.covers(segment, onDemand, this::titles) || (loose != null && loose.containsKey(segment));
+    }
+
+    /** Whether it has these chunks, in the segment or in one sliver. */
+    public boolean has(long segment, int first, int end) {
+        long key = Sliver.keyOfRange(segment, first, end);
+        return (end <= Chunks.COUNT && has(segment)) || (Sliver.isKey(key) && has(key));
     }
 
     /** The relayed part that covers these chunks, if there is one. */

@@ -48,6 +48,10 @@ public final class ViewerDriver {
     private final long id;
     private final int home;
     private final int region;
+
+    /** Null unless it plays a live title in parts. */
+    private final @Nullable LiveShow inParts;
+
     private @Nullable Viewer known;
     private @Nullable Reloads reloads;
     /** The gateway's steering, for the title that an HLS viewer is in. */
@@ -62,6 +66,9 @@ public final class ViewerDriver {
         id = world.id(home);
         region = world.region(home);
         meter = new ViewerMeter(world, region, recorder, stage);
+        LiveShow live =
+                world.programme().isLive(viewing.segment()) ? world.programme().liveTitle(viewing.segment()) : null;
+        inParts = live != null && live.hasParts() ? live : null;
     }
 
     /** The transport to give this home's viewer. */
@@ -77,22 +84,21 @@ public final class ViewerDriver {
     /**
      * When to call {@link #open}, or {@link Long#MAX_VALUE}. A player asks for its playlist before its first segment, by at least
      * the time that the gateway needs for the index: an ask, a punch, a greeting and a pull. That is modelled only for one that
-     * joins a live stream. Ordinary viewers never know when they will change title.
+     * joins a live stream. Ordinary viewers never know when they will change title. With parts, everybody's requests fall at one instant,
+     * so a player opens its playlist when it joins and then waits for the next segment to begin.
      */
     public long opensUs() {
         Scenario.Network network = world.scenario().network();
         long indexUs = network.schedulerRttUs() + Punching.OPENING_US + 2L * network.peerRttUs();
-        boolean joins = SegmentKey.title(viewing.segment())
-                        >= world.scenario().catalog().titles()
-                && dueUs() != Long.MAX_VALUE;
+        boolean joins = world.programme().isLive(viewing.segment()) && dueUs() != Long.MAX_VALUE;
         return joins && world.scenario().viewers().player() != Scenario.Player.LIBRARY
-                ? Math.max(viewing.joinsUs(), dueUs() - indexUs)
+                ? Math.max(viewing.joinsUs(), inParts == null ? dueUs() - indexUs : 0)
                 : Long.MAX_VALUE;
     }
 
     /** Does what the gateway does at a player's first request for a playlist. It fetches no bytes of any segment. */
     public void open(Viewer viewer) {
-        viewer.prepare(SegmentKey.of(SegmentKey.title(viewing.segment()), 0, 0));
+        viewer.prepare(SegmentKey.of(SegmentKey.title(viewing.segment()), inParts == null ? 0 : Track.partsOf(0), 0));
     }
 
     /** When to call {@link #ask} next, or {@link Long#MAX_VALUE}. */
@@ -112,10 +118,12 @@ public final class ViewerDriver {
         if (reloads != null) {
             reloads.onSegmentDue();
         }
-        meter.onAsk(top, viewing.dueUs());
-        Request request = world.scenario().viewers().player() == Scenario.Player.HLS
-                ? steered(viewer, top)
-                : new Request(top, viewing.startup(), null);
+        meter.onAsk(top, viewing.dueUs(), allowedUs());
+        Request request = inParts != null
+                ? new Request(PartsRequest.advised(viewer, inParts, top), viewing.startup(), null)
+                : world.scenario().viewers().player() == Scenario.Player.HLS
+                        ? steered(viewer, top)
+                        : new Request(top, viewing.startup(), null);
         long segment = request.asked;
         long deadlineUs = request.dueUs + allowedUs();
         recorder.ask(
@@ -127,7 +135,13 @@ public final class ViewerDriver {
                 track(segment).kbps(),
                 request.dueUs,
                 deadlineUs);
+        request.countIfLive(Measure.LIVE_REQUESTS);
         advance();
+        if (inParts != null) {
+            new PartsRequest(viewer, stage, inParts, segment, request.dueUs, request::handOver, request::onRefused)
+                    .askNext();
+            return;
+        }
         int timeUs = Math.clamp(deadlineUs - request.askedUs, 0, allowedUs());
         boolean isChosenLate = world.scenario().viewers().player() == Scenario.Player.GATEWAY;
         request.make(viewer, isChosenLate ? Math.min(timeUs, LateChoice.timeUs(track(segment))) : timeUs);
@@ -169,7 +183,9 @@ public final class ViewerDriver {
     }
 
     private int allowedUs() {
-        return world.scenario().viewers().deadlineUs();
+        return inParts == null
+                ? world.scenario().viewers().deadlineUs()
+                : PartsRequest.allowedUs(inParts, inParts.partsPerSegment() - 1);
     }
 
     private Track track(long segment) {
@@ -213,7 +229,8 @@ public final class ViewerDriver {
                         "asked for " + SegmentKey.format(asked) + " and got " + SegmentKey.format(segment));
             }
             Guide pacer = guide;
-            Runnable lastByte = () -> handOver(segment, content, centralBytes);
+            Runnable lastByte =
+                    () -> handOver(segment, stage.publishedHash(segment), stage.hash(content), centralBytes);
             if (pacer == null || isAwaited) {
                 lastByte.run();
             } else if (isMade) {
@@ -247,21 +264,24 @@ public final class ViewerDriver {
             }
         }
 
-        private void handOver(long segment, Segment content, int centralBytes) {
+        private void handOver(long segment, byte[] publishedHash, byte[] playedHash, int centralBytes) {
             long nowUs = stage.nowUs();
             Track track = track(segment);
-            recorder.manifest(
-                    SegmentKey.title(segment),
-                    SegmentKey.sequence(segment),
-                    track.kbps(),
-                    stage.publishedHash(segment));
-            recorder.played(number, nowUs, track.kbps(), stage.hash(content));
+            recorder.manifest(SegmentKey.title(segment), SegmentKey.sequence(segment), track.kbps(), publishedHash);
+            recorder.played(number, nowUs, track.kbps(), playedHash);
+            countIfLive(SegmentKey.track(segment) == 0 ? Measure.LIVE_ON_TOP : Measure.LIVE_DOWNGRADED);
             recorder.count(Measure.PLAYED_BYTES, region, dueUs, track.segmentBytes());
             meter.onPlayed(track.segmentBytes(), dueUs);
             if (centralBytes > 0) {
                 recorder.count(Measure.PLAYED_CENTRAL_BYTES, region, dueUs, centralBytes);
             }
             end(nowUs - dueUs);
+        }
+
+        private void countIfLive(Measure measure) {
+            if (world.programme().isLive(asked)) {
+                recorder.count(measure, region, dueUs, 1);
+            }
         }
 
         private void end(long waitedUs) {

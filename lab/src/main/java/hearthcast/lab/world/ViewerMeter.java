@@ -25,7 +25,7 @@ final class ViewerMeter {
     private final Recorder recorder;
     private final ViewerDriver.Stage stage;
     private final int region;
-    private final int indexTrack;
+    private final Programme programme;
     private final int segmentsAhead;
     /** The last request, on the top track. */
     private long asked = NONE;
@@ -41,7 +41,6 @@ final class ViewerMeter {
     /** Requests whose deadlines may not have passed. Several seeks can fall within one. */
     private final ArrayDeque<Request> recent = new ArrayDeque<>(2);
 
-    private final long deadlineUs;
     private boolean finished;
 
     private record Request(long segment, long untilUs) {}
@@ -50,24 +49,23 @@ final class ViewerMeter {
         this.recorder = recorder;
         this.stage = stage;
         this.region = region;
-        indexTrack = world.programme().indexTrack();
+        programme = world.programme();
         segmentsAhead = world.scenario().viewers().readAheadUs()
                 / world.scenario().catalog().segmentUs();
         ahead = new long[segmentsAhead];
-        deadlineUs = world.scenario().viewers().deadlineUs();
     }
 
     Transport watch(Transport real) {
-        return segment -> SegmentKey.track(segment) == indexTrack
+        return segment -> SegmentKey.track(segment) == programme.indexTrack()
                 ? real.assemble(segment)
-                : new Watched(real.assemble(segment), segment);
+                : new Watched(real.assemble(segment), programme.whole(segment));
     }
 
     /** Call it before the viewer hears of the request. */
-    void onAsk(long segment, long dueUs) {
+    void onAsk(long segment, long dueUs, int allowedUs) {
         askedUs = dueUs;
         recent.removeIf(request -> request.untilUs < stage.nowUs());
-        recent.add(new Request(segment, stage.nowUs() + deadlineUs));
+        recent.add(new Request(segment, stage.nowUs() + allowedUs));
         if (segment == asked + 1 && asked != NONE && segmentsAhead > 0) {
             waste(ahead[place(segment)]);
             ahead[place(segment)] = 0;

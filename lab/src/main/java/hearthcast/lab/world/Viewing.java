@@ -86,7 +86,8 @@ public final class Viewing {
     private void join(Event.Crowd crowd, int event, double turn) {
         int segmentUs = scenario.catalog().segmentUs();
         joinsUs = crowd.atUs() + (long) (crowd.overUs() * turn);
-        dueUs += crowd.atUs();
+        // Parts are due at one time for everybody.
+        dueUs = crowd.atUs() + (crowd instanceof Event.Live live && live.partUs() > 0 ? -Event.Live.LEAD_US : dueUs);
         long missed = Math.ceilDiv(joinsUs - dueUs, segmentUs);
         dueUs += missed * segmentUs;
         startup = true;

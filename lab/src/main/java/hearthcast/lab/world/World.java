@@ -35,6 +35,7 @@ public final class World {
     private final HomeNumbers census;
     private final Lives lives;
     private final Programme programme;
+    private final Providers providers;
     private final List<Offer> offers;
 
     public World(Scenario scenario, int shrink, int ledgerGroups) {
@@ -45,6 +46,7 @@ public final class World {
         census = new HomeNumbers(scenario, dice);
         lives = new Lives(scenario, dice, census);
         programme = new Programme(scenario, shrink, dice);
+        providers = new Providers(scenario.network().isps(), dice, census.homes());
         offers = scenario.classes().stream()
                 .map(type -> new Offer(type.slots(), type.uplinkBytesPerS() / shrink, type.cacheBytes() / shrink))
                 .toList();
@@ -60,6 +62,10 @@ public final class World {
 
     public Programme programme() {
         return programme;
+    }
+
+    public Providers providers() {
+        return providers;
     }
 
     public long capBytesPerS() {

@@ -34,7 +34,17 @@ class ScenarioTest {
                         new Scenario.Audience(4_000_000, 600_000_000, List.of(6_250_000L), 0, Scenario.Player.LIBRARY));
         assertThat(scenario.network())
                 .isEqualTo(new Scenario.Network(
-                        20_000, 8_000, 40_000, 0, Long.MAX_VALUE, 0, 0, 0, 0, Scenario.Routers.NONE));
+                        20_000,
+                        8_000,
+                        40_000,
+                        0,
+                        Long.MAX_VALUE,
+                        0,
+                        0,
+                        0,
+                        0,
+                        Scenario.Routers.NONE,
+                        Scenario.Isps.NONE));
         assertThat(scenario.classes().getLast())
                 .isEqualTo(new Scenario.BoxClass(
                         "slow", 0.25, 1_000_000, 1, 2_000_000_000, 8e8, 1, 2, 1, 0, 0, 0, 0, 0, 0));
@@ -58,7 +68,7 @@ class ScenarioTest {
                         new Event.BoxesOffline(1_000_000, 1, 0.5, 2_000_000, 1, Event.NEVER, 0.25),
                         new Event.BoxesSlow(2_000_000, 0, 0.5, 0.1, 3_000_000),
                         new Event.BoxesPaused(3_000_000, 0, 1, 500_000),
-                        new Event.Live(4_000_000, Event.ANY, 9, 1_000_000, 2_000_000, 3_000_000, 4_000_000),
+                        new Event.Live(4_000_000, Event.ANY, 9, 1_000_000, 2_000_000, 3_000_000, 4_000_000, 0),
                         new Event.TitleSurge(5_000_000, 1, 7, 1_000_000, 20),
                         new Event.Kill(
                                 6_000_000,

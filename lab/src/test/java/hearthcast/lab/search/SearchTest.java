@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small scenario has 4,200 Mbps of uplink, a cap of 40, and 80 viewers on lines of 50. Its rungs are 4 and 1 Mbps. */
+@Tag("virtual-time")
 class SearchTest {
     private static final String FAST_LINES = "[viewers]\ndownlink_mbps = 1000";
 

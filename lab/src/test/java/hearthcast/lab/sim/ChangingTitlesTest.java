@@ -3,6 +3,7 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.SegmentKey;
@@ -28,12 +29,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * The random clusters and faults of {@link RandomTrialTest}, with titles as encoders really make them. A channel's ladder
  * changes every few seconds, each node hears of that at its own time, and no segment has its track's mean size.
  */
+@Tag("virtual-time")
 class ChangingTitlesTest {
     private static final long FIRST_SEED = 1_001;
     private static final int TRIALS = 60;
@@ -104,8 +107,9 @@ class ChangingTitlesTest {
         }
 
         @Override
-        public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
-            return super.origin(env, copy(directory, env, 0), keys, limiter);
+        public OriginCore origin(
+                Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+            return super.origin(env, copy(directory, env, 0), keys, limiter, reservations);
         }
 
         private int bytes(long segment) {

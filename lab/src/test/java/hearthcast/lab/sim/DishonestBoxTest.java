@@ -21,9 +21,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Boxes whose own record is in order, and which do more than the scenario gave them. */
+@Tag("virtual-time")
 class DishonestBoxTest {
     private static final String CROWDED = edited("viewers = 60", "viewers = 400", "slots = 2", "slots = 1");
     private static final String COLD_AND_SMALL =

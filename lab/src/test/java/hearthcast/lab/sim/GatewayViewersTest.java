@@ -9,11 +9,13 @@ import hearthcast.lab.report.Report;
 import hearthcast.lab.report.Score;
 import java.io.PrintWriter;
 import java.io.Writer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What only players behind a gateway meet: live playlists, and the late choice of a rung. */
+@Tag("virtual-time")
 class GatewayViewersTest {
     private static final int END_S = 100;
     private static final String MATCH =

@@ -3,6 +3,8 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Floors;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.lab.scenario.Scenario;
@@ -18,9 +20,11 @@ import java.io.Writer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Tag("virtual-time")
 class RandomTrialTest {
     private static final PrintWriter QUIET = new PrintWriter(Writer.nullWriter());
 
@@ -46,9 +50,17 @@ class RandomTrialTest {
     void anOriginThatExceedsItsCapIsCaught() {
         Policy lavish = new Sabotaged() {
             @Override
-            public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
-                limiter.setCap(limiter.bytesPerS() * 11 / 10, env.nowUs());
-                return super.origin(env, directory, keys, limiter);
+            public OriginCore origin(
+                    Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+                long tooMuch = limiter.bytesPerS() * 11 / 10;
+                limiter.setCap(tooMuch, env.nowUs());
+                // The sound reservations would set the limiter right again.
+                return super.origin(
+                        env,
+                        directory,
+                        keys,
+                        limiter,
+                        new Reservations(env::nowUs, 0, new Reservations.Fixed(tooMuch, Floors.NONE, _ -> {})));
             }
         };
 
@@ -115,8 +127,9 @@ class RandomTrialTest {
         }
 
         @Override
-        public OriginCore origin(Env env, Directory directory, Keyring keys, EgressLimiter limiter) {
-            return ProductPolicy.DEFAULT.origin(env, directory, keys, limiter);
+        public OriginCore origin(
+                Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
+            return ProductPolicy.DEFAULT.origin(env, directory, keys, limiter, reservations);
         }
     }
 }

@@ -14,9 +14,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("virtual-time")
 class SimulatorTest {
     private static final PrintWriter QUIET = new PrintWriter(Writer.nullWriter());
 

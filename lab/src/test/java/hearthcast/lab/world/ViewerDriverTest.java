@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
 import hearthcast.lab.check.Audit;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +105,44 @@ class ViewerDriverTest {
         assertThat(readAhead(3, 0).summary()).contains("fetches not allowed: 10");
     }
 
+    @Test
+    void aSegmentInPartsIsOneRequestOnOneRungAndIsRefusedIfAnyPartIsLate() {
+        World world = new World(
+                parse(edited(), "at_s=10;kind='live_event';joins=1;over_s=1;for_s=12;behind_live_s=3;part_s=1"), 1, 1);
+        LiveShow show = world.programme().liveTitles().getFirst();
+        List<String> asked = new ArrayList<>();
+        int home = IntStream.range(world.boxes(), world.homes())
+                .filter(each -> world.viewing(each).joinsUs() > 0)
+                .findFirst()
+                .orElseThrow();
+        Report report = run(world, home, _ -> new Viewer() {
+            @Override
+            public void request(long part, int timeUs, boolean startup, boolean mayDowngrade, Requester requester) {
+                int number = SegmentKey.sequence(part);
+                assertThat(nowUs + timeUs).isEqualTo(show.publishedUs(number) + 3_000_000);
+                asked.add(Track.segmentsOf(SegmentKey.track(part)) + "/" + number + " in " + timeUs / 1_000);
+                nowUs += number == 13 ? timeUs + 1 : 0;
+                play(part, requester);
+            }
+
+            @Override
+            public int outlook(long part) {
+                return Track.partsOf(SegmentKey.sequence(part) == 8 ? 1 : 0);
+            }
+        });
+
+        assertThat(show.publishedUs(0)).isEqualTo(7_000_000);
+        assertThat(asked)
+                .hasSize(10)
+                .startsWith("0/4 in 1500", "0/5 in 2500", "0/6 in 3500", "0/7 in 4500", "1/8 in 1500")
+                .endsWith("1/11 in 4500", "0/12 in 1500", "0/13 in 2500");
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.json().get("live_requests").asInt()).isEqualTo(3);
+        assertThat((int) report.json().get("live_refused_per_100k").asDouble()).isEqualTo(33_333);
+        assertThat((int) report.json().get("live_downgraded_per_100k").asDouble())
+                .isEqualTo(33_333);
+    }
+
     private Report readAhead(int segments, long heldBytes) {
         Set<Long> fetched = new HashSet<>();
         return run("read_ahead_s = 8", transport -> new Viewer() {
@@ -131,10 +171,13 @@ class ViewerDriverTest {
     private Report run(String key, Function<Transport, Viewer> make) {
         String toml =
                 edited("mean_watch_s = 600", "mean_watch_s = 1e9\n" + key, "per_title = 150", "per_title = 150000");
-        World world = new World(parse(toml), 1, 1);
+        return run(new World(parse(toml), 1, 1), HOME, make);
+    }
+
+    private Report run(World world, int home, Function<Transport, Viewer> make) {
         Audit audit = new Audit(ScenarioFacts.of(world, "sim", "test", false, 1));
         try (Recorder recorder = audit.recorder()) {
-            ViewerDriver driver = new ViewerDriver(world, HOME, recorder, new Clock());
+            ViewerDriver driver = new ViewerDriver(world, home, recorder, new Clock());
             Viewer viewer = make.apply(driver.watch(_ -> new AtOnce()));
             while (driver.dueUs() != Long.MAX_VALUE) {
                 nowUs = driver.dueUs();

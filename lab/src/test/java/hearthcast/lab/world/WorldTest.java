@@ -135,7 +135,7 @@ class WorldTest {
     void aLiveCrowdAsksForEachSegmentItsPhaseBehindTheDelay() {
         World world =
                 world(SMALL, "at_s=10;kind='live_event';joins=40;over_s=8;for_s=20;behind_live_s=6;announced_s=3");
-        Programme.LiveTitle live = world.programme().liveTitles().getFirst();
+        LiveShow live = world.programme().liveTitles().getFirst();
 
         assertThat(IntStream.range(380, world.homes()).filter(home -> world.region(home) == 1))
                 .hasSize(10);

@@ -57,4 +57,9 @@ public record Pass(long holder, int epoch, int standing, long expiresUs) {
     public int shard() {
         return standing >>> FLAG_BITS;
     }
+
+    /** Of that shard. */
+    public int region() {
+        return shard() & ((1 << REGION_BITS) - 1);
+    }
 }

@@ -70,9 +70,9 @@ public record Ticket(
         return box == HomeId.ORIGIN;
     }
 
-    /** Whether chunks {@code first} up to, not including, {@code end} are a range that this ticket allows. */
+    /** Whether chunks {@code first} up to, not including, {@code end} are a range that this ticket allows. Only boxes have parity. */
     public boolean covers(int first, int end) {
-        return first >= 0 && first < end && end <= CHUNKS && end - first <= chunks;
+        return first >= 0 && first < end && end <= (isCentral() ? CHUNKS : 2 * CHUNKS) && end - first <= chunks;
     }
 
     public byte[] toBytes() {

@@ -8,8 +8,11 @@ public final class Chunks {
 
     private Chunks() {}
 
-    /** Where a chunk starts; {@code chunk == COUNT} gives the size. Chunks of a tiny segment may be empty. */
+    /** Where a chunk starts; {@code chunk == COUNT} gives the size. Chunks of a tiny segment may be empty. Further {@link Pieces} follow as if they were chunks. */
     public static int offset(int segmentBytes, int chunk) {
+        if (chunk > COUNT) {
+            return segmentBytes + (chunk - COUNT) * Pieces.parityBytes(segmentBytes);
+        }
         return (int) ((long) segmentBytes * chunk / COUNT);
     }
 

@@ -9,6 +9,12 @@ import hearthcast.protocol.message.PermitEncoder;
 
 /** Reads and writes the composite fields that several messages share. */
 public final class Fields {
+    /** The bits of a grant's {@code open} field. */
+    public static final int NEEDS_NO_PUNCH = 1;
+
+    public static final int OUTSIDER = 2;
+    public static final int SCARCE = 4;
+
     private Fields() {}
 
     public static long address(EndpointDecoder from) {

@@ -6,15 +6,19 @@ import hearthcast.protocol.message.CapacityDecoder;
 import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.GroupSizeEncodingDecoder;
 import hearthcast.protocol.message.HeraldDecoder;
+import hearthcast.protocol.message.HighestTermDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.PollDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
-import hearthcast.protocol.message.RecalledDecoder;
 import hearthcast.protocol.message.RedirectDecoder;
+import hearthcast.protocol.message.ReserveDecoder;
+import hearthcast.protocol.message.ReservedDecoder;
+import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.StaleDecoder;
 import hearthcast.protocol.message.Standing;
+import hearthcast.protocol.message.UnshelveDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.message.WithdrawDecoder;
@@ -40,7 +44,9 @@ final class Shapes {
     private static int leastBlockBytes(int type) {
         return switch (type) {
             case WelcomeDecoder.TEMPLATE_ID -> WelcomeDecoder.BLOCK_LENGTH;
-            case AckDecoder.TEMPLATE_ID -> AckDecoder.BLOCK_LENGTH;
+            case AckDecoder.TEMPLATE_ID -> AckDecoder.peakSEncodingOffset();
+            case ResideDecoder.TEMPLATE_ID -> ResideDecoder.BLOCK_LENGTH;
+            case UnshelveDecoder.TEMPLATE_ID -> UnshelveDecoder.BLOCK_LENGTH;
             case FillDecoder.TEMPLATE_ID -> FillDecoder.BLOCK_LENGTH;
             case OrderDecoder.TEMPLATE_ID -> OrderDecoder.BLOCK_LENGTH;
             case NoticeDecoder.TEMPLATE_ID -> NoticeDecoder.BLOCK_LENGTH;
@@ -48,12 +54,14 @@ final class Shapes {
             case AnswerDecoder.TEMPLATE_ID -> AnswerDecoder.BLOCK_LENGTH;
             case StaleDecoder.TEMPLATE_ID -> StaleDecoder.BLOCK_LENGTH;
             case PollDecoder.TEMPLATE_ID -> PollDecoder.unheraldedEncodingOffset();
-            case CapacityDecoder.TEMPLATE_ID -> CapacityDecoder.BLOCK_LENGTH;
+            case CapacityDecoder.TEMPLATE_ID -> CapacityDecoder.reservesEncodingOffset();
+            case ReserveDecoder.TEMPLATE_ID -> ReserveDecoder.BLOCK_LENGTH;
+            case ReservedDecoder.TEMPLATE_ID -> ReservedDecoder.BLOCK_LENGTH;
             case PublishedDecoder.TEMPLATE_ID -> PublishedDecoder.BLOCK_LENGTH;
             case HeraldDecoder.TEMPLATE_ID -> HeraldDecoder.BLOCK_LENGTH;
             case SettledDecoder.TEMPLATE_ID -> SettledDecoder.BLOCK_LENGTH;
             case RedirectDecoder.TEMPLATE_ID -> RedirectDecoder.BLOCK_LENGTH;
-            case RecalledDecoder.TEMPLATE_ID -> RecalledDecoder.BLOCK_LENGTH;
+            case HighestTermDecoder.TEMPLATE_ID -> HighestTermDecoder.BLOCK_LENGTH;
             default -> -1;
         };
     }
@@ -74,6 +82,9 @@ final class Shapes {
                 group(sealed, at, PublishedDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
             case HeraldDecoder.TEMPLATE_ID -> group(sealed, at, HeraldDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;
             case SettledDecoder.TEMPLATE_ID -> hasVerdicts(sealed, at);
+            case HighestTermDecoder.TEMPLATE_ID ->
+                at == sealed.capacity()
+                        || group(sealed, at, HighestTermDecoder.EarnedDecoder.sbeBlockLength()) != BROKEN;
             default -> true;
         };
     }

@@ -18,6 +18,9 @@ public final class Sizes {
     public static final int MAX_COPIES = 50;
     public static final int SHELVES_PER_PAGE = 140;
 
+    /** From here on, what a grant says is shelved is the number of a sliver, and not a count of rungs. */
+    public static final int SHELVED_SLIVER = 224;
+
     /** The most grants that a box has open. The ledger remembers as many. */
     public static final int MAX_OPEN_GRANTS = 256;
 
@@ -54,6 +57,11 @@ public final class Sizes {
                 + grants * AnswerEncoder.GrantsEncoder.sbeBlockLength()
                 + AnswerEncoder.PassEncoder.sbeHeaderSize()
                 + AnswerEncoder.PassEncoder.sbeBlockLength();
+    }
+
+    /** The least that a greeting must be padded to. Homes before 0.7.0 do not allow for the slivers on each rung. */
+    public static int leastGreetingBytes(int rungs) {
+        return haveBytes(rungs) - rungs * HaveEncoder.RungsEncoder.sliversEncodingLength();
     }
 
     public static int haveBytes(int rungs) {

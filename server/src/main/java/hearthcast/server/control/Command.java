@@ -8,6 +8,7 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.Mark;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
@@ -37,11 +38,22 @@ sealed interface Command {
         }
     }
 
+    /** Keeps a piece of a table of ISPs, for a {@link SetIsps} to name. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record StageIsps(byte[] piece) implements Command {}
+
+    /** Puts the table of ISPs into force whose pieces have these hashes. */
+    record SetIsps(List<String> hashes) implements OfSettings {
+        public SetIsps {
+            hashes = List.copyOf(hashes);
+        }
+    }
+
     /** Changes nothing, and so tells the version in force. */
     record Barrier() implements Command {}
 
     /** An unpublish or a purge that found nothing to remove. It still covers what a server that is yet to be heard may know. */
-    record Gone(String name, boolean isPurge) implements Command {}
+    record Gone(String name, boolean isPurge) implements OfCatalog {}
 
     /** What control learns from the servers after it has lost changes. Nobody else may give these commands. */
     sealed interface OfRecall extends Command {}
@@ -49,60 +61,42 @@ sealed interface Command {
     /** Outranks a version that other nodes hold. */
     record CatchUp(long version, ServerSettings settings) implements OfRecall {}
 
-    /** One page of a server's directory. */
-    record CatchUpPage(int number, CatalogPage page) implements OfRecall, OfCatalog {}
+    /** Another copy is from a later era than control's own, so a calendar has gone back. Control's own commands are the latest. */
+    record Outrank(long era) implements OfRecall {}
 
-    /** Only in stored logs: a {@link TakeListing} of later editions of names that are listed here. */
-    record RelistKeeping(List<Title> titles) implements OfRecall, OfCatalog {}
+    sealed interface OfPages extends OfRecall {}
 
     /**
-     * What that directory's names lead to, in place of earlier editions here, and the editions that it has unpublished.
+     * What another copy has of some title ids.
      *
-     * @param since what has been set here from this version on is left alone
+     * @param winsTies see {@link Unstamped}
      */
-    record TakeListing(long since, List<Title> listed, Map<Integer, String> unpublished)
-            implements OfRecall, OfCatalog {
-        public TakeListing {
-            listed = List.copyOf(listed);
-            unpublished = Map.copyOf(unpublished);
+    record MergeEditions(List<StampedEdition> editions, boolean winsTies) implements OfPages {
+        public MergeEditions {
+            editions = List.copyOf(editions);
         }
     }
 
-    /** Editions that can be played in that directory, and that players may finish though their names lead elsewhere. */
-    record KeepPlayable(List<Title> titles) implements OfRecall, OfCatalog {}
+    /** Marks from its pages. A revocation or pardon without a stamp counts unless it has one here. */
+    record MergeMarks(List<NamedMark> marks) implements OfPages {
+        record NamedMark(String what, Mark mark) {}
 
-    /**
-     * What changes under one title id, from that directory: fallbacks by name, and titles that are live here.
-     *
-     * @param since what has been set here from this version on is left alone
-     */
-    record Refresh(long since, Map<String, String> fallbacks, List<Title> live) implements OfRecall, OfCatalog {
-        public Refresh {
-            fallbacks = Map.copyOf(fallbacks);
-            live = List.copyOf(live);
+        public MergeMarks {
+            marks = List.copyOf(marks);
         }
     }
 
-    /** Purges those of these editions that no name leads to, since a purge would have covered them had control known them. */
-    record Erase(List<Integer> ids) implements OfRecall, OfCatalog {}
-
-    /** The rest of that directory, from a late server. */
-    record TakeIn(long version, ServerSettings settings) implements OfRecall {}
-
-    /** The same from a server that control was waiting for, whose drains and pardons count one by one. */
-    record TakeInAwaited(long version, ServerSettings settings) implements OfRecall {}
+    /** The rest of that copy, less its revocations. */
+    record MergeSettings(long version, ServerSettings settings) implements OfRecall {}
 
     /** After {@code recover}, makes the state as doubtful as a restored one. */
     record SetBack(long recoveries) implements OfRecall {}
 
-    /** Stands for the {@link Losses#changedIn notes} of commands that were lost, whose effects this version has. */
-    record Note(long version, List<String> changed) implements OfRecall {
-        public Note {
-            changed = List.copyOf(changed);
-        }
-    }
-
-    /** Ends the doubt, with the settings of version {@code heard}. The leader has worked out the {@link Skips}, and says which settings the operator has {@code changed}. */
+    /**
+     * Ends the doubt. The leader has worked out the {@link Skips}, and {@link CopyMerge#resume the settings}.
+     *
+     * @param changed only in logs of 0.6.0 and earlier, where {@code settings} are those of version {@code heard}
+     */
     record Resume(
             long heard,
             ServerSettings settings,
@@ -182,13 +176,6 @@ sealed interface Command {
 
     record Unpublish(String name) implements OfCatalog {}
 
-    /** Replaced editions that a server knows to have been unpublished. */
-    record StopPlaying(List<Integer> editions) implements OfRecall, OfCatalog {
-        public StopPlaying {
-            editions = List.copyOf(editions);
-        }
-    }
-
     record Purge(String name) implements OfCatalog {}
 
     record SetPopularity(Map<String, Double> shares) implements OfCatalog {
@@ -206,10 +193,12 @@ sealed interface Command {
 
     sealed interface OfSettings extends Command {}
 
-    record Apply(ClusterSpec spec) implements OfSettings {}
+    sealed interface Reshape extends OfSettings {}
+
+    record Apply(ClusterSpec spec) implements Reshape {}
 
     /** The same, on the operator's word that the origins which it moves have stopped. */
-    record ApplyMoving(ClusterSpec spec) implements OfSettings {}
+    record ApplyMoving(ClusterSpec spec) implements Reshape {}
 
     /** The addresses of the hosts that are names. The leader looks them up, since replicas might not agree. */
     record SetLookups(Map<String, List<String>> found) implements OfSettings {
@@ -258,6 +247,9 @@ sealed interface Command {
 
     record SetPeerUpload(boolean on) implements OfSettings {}
 
+    /** Gives every title this fallback, and new titles too. Empty takes them all away. */
+    record SetDefaultFallback(String template) implements OfSettings {}
+
     record LeaveOut(int ppm) implements OfSettings {}
 
     record Drain(String scheduler, boolean on) implements OfSettings {}
@@ -300,4 +292,63 @@ sealed interface Command {
     }
 
     record SetEnrolmentToken(String hash) implements OfSettings {}
+
+    /** Only in logs of 0.6.0 and earlier, for {@link OldRestores}. */
+    sealed interface OldRecall extends OfRecall {}
+
+    /** One page of a server's directory. */
+    record CatchUpPage(int number, CatalogPage page) implements OldRecall {}
+
+    /** A {@link TakeListing} of later editions of names that are listed here. */
+    record RelistKeeping(List<Title> titles) implements OldRecall {}
+
+    /**
+     * What that directory's names lead to, in place of earlier editions here, and the editions that it has unpublished.
+     *
+     * @param since what has been set here from this version on is left alone
+     */
+    record TakeListing(long since, List<Title> listed, Map<Integer, String> unpublished) implements OldRecall {
+        public TakeListing {
+            listed = List.copyOf(listed);
+            unpublished = Map.copyOf(unpublished);
+        }
+    }
+
+    /** Editions that can be played in that directory, and that players may finish though their names lead elsewhere. */
+    record KeepPlayable(List<Title> titles) implements OldRecall {}
+
+    /**
+     * What changes under one title id, from that directory: fallbacks by name, and titles that are live here.
+     *
+     * @param since what has been set here from this version on is left alone
+     */
+    record Refresh(long since, Map<String, String> fallbacks, List<Title> live) implements OldRecall {
+        public Refresh {
+            fallbacks = Map.copyOf(fallbacks);
+            live = List.copyOf(live);
+        }
+    }
+
+    /** Purges those of these editions that no name leads to, since a purge would have covered them had control known them. */
+    record Erase(List<Integer> ids) implements OldRecall {}
+
+    /** The rest of that directory, from a late server. */
+    record TakeIn(long version, ServerSettings settings) implements OldRecall {}
+
+    /** The same from a server that control was waiting for, whose drains and pardons count one by one. */
+    record TakeInAwaited(long version, ServerSettings settings) implements OldRecall {}
+
+    /** Stands for the {@link Losses#changedIn notes} of commands that were lost, whose effects this version has. */
+    record Note(long version, List<String> changed) implements OldRecall {
+        public Note {
+            changed = List.copyOf(changed);
+        }
+    }
+
+    /** Replaced editions that a server knows to have been unpublished. */
+    record StopPlaying(List<Integer> editions) implements OldRecall {
+        public StopPlaying {
+            editions = List.copyOf(editions);
+        }
+    }
 }

@@ -22,7 +22,6 @@ import tools.jackson.core.JacksonException;
 
 /** A backup of control: its whole state as JSON, in gzip for the checksum. It holds the master keys. */
 public final class ControlBackup {
-    private static final int FORMAT = 1;
 
     record Content(int format, UUID cluster, ControlState.Image state) {}
 
@@ -70,7 +69,7 @@ public final class ControlBackup {
     static byte[] encode(UUID cluster, ControlState.Image state) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (OutputStream out = new GZIPOutputStream(bytes)) {
-            out.write(Json.MAPPER.writeValueAsBytes(new Content(FORMAT, cluster, state)));
+            out.write(Json.MAPPER.writeValueAsBytes(new Content(state.format(), cluster, state)));
         }
         return bytes.toByteArray();
     }
@@ -88,8 +87,9 @@ public final class ControlBackup {
         try (InputStream in = new GZIPInputStream(stored)) {
             byte[] json = in.readAllBytes();
             int format = Json.MAPPER.readTree(json).path("format").asInt(0);
-            if (format > FORMAT) {
-                throw new BadInput(file + " has format version " + format + "; this program reads " + FORMAT);
+            if (format > ControlState.IMAGE_FORMAT) {
+                throw new BadInput(
+                        file + " has format version " + format + "; this program reads " + ControlState.IMAGE_FORMAT);
             }
             return Json.MAPPER.readValue(json, Content.class);
         } catch (IOException | JacksonException e) {

@@ -17,8 +17,10 @@ import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
 import hearthcast.protocol.auth.Key;
 import hearthcast.server.directory.Seat;
+import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -223,6 +225,28 @@ public final class ControlClient implements AutoCloseable {
         return inBatches(urls, Command.SetFallbacks::new);
     }
 
+    /** Gives every title its {@link DefaultFallback}, and new titles too, or takes them all away if the template is empty. */
+    public long setDefaultFallback(String template) throws IOException {
+        return change(new Command.SetDefaultFallback(template));
+    }
+
+    /** Replaces the table of ISPs. The earlier one stays in force until this is all there. */
+    public long setIsps(IspTable table) throws IOException {
+        List<byte[]> pieces = IspPieces.pack(table);
+        for (byte[] piece : pieces) {
+            var _ = send(new Command.StageIsps(piece));
+        }
+        return change(new Command.SetIsps(pieces.stream().map(Sha256::hex).toList()));
+    }
+
+    public IspTable isps() throws IOException {
+        List<byte[]> pieces = new ArrayList<>();
+        for (String hash : listing().settings().isps()) {
+            pieces.add(atLeader(control -> IspPieces.fetch(client, control.adminUri(), hash)));
+        }
+        return IspPieces.unpack(pieces);
+    }
+
     public long leaveOut(int homesPpm) throws IOException {
         return change(new Command.LeaveOut(homesPpm));
     }
@@ -326,8 +350,27 @@ public final class ControlClient implements AutoCloseable {
      * unless all have answered. Returns the version in force.
      */
     public long resume(@Nullable Long capBytesPerS) throws IOException {
-        String path = ControlServer.RESUME + (capBytesPerS == null ? "" : "?" + ControlServer.CAP + "=" + capBytesPerS);
+        return resume(capBytesPerS, false);
+    }
+
+    /** The same, perhaps on the operator's word that no origin runs which control does not know of. */
+    public long resume(@Nullable Long capBytesPerS, boolean othersAreStopped) throws IOException {
+        String path = ControlServer.RESUME
+                + (capBytesPerS == null
+                        ? ""
+                        : "?" + ControlServer.CAP + "=" + capBytesPerS
+                                + (othersAreStopped ? "&" + ControlServer.STOPPED : ""));
         return atLeader(control -> Json.MAPPER.readValue(client.send(control, "POST", path, new byte[0]), Long.class));
+    }
+
+    /** Gives that word to a control that has resumed without it. */
+    public long noOtherOriginRuns() throws IOException {
+        return change(SettingsRules.NO_UNKNOWN_ORIGIN);
+    }
+
+    /** Whether control has lost changes, and a server that it has yet to hear may know of them. */
+    public boolean awaitsServers() throws IOException {
+        return atLeader(control -> client.get(control, ControlServer.ALL_HEARD, Long.class)) == 0;
     }
 
     /** Whether control has lost changes, and a server that it has yet to hear may know that this edition was purged. */

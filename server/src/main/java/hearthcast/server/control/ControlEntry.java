@@ -7,6 +7,11 @@ package hearthcast.server.control;
  * @param atMs the leader's calendar time
  */
 record ControlEntry(int format, long request, long atMs, Command command) {
-    static final int FORMAT = 2;
+    /** The first entry in this format makes control give {@link hearthcast.client.directory.DirectoryStamps}, and stops a replica of 0.6.0. */
+    static final int FORMAT = 3;
+
+    /** That of 0.5.0 and 0.6.0, which a leader writes until every replica has been upgraded. */
+    static final int UNSTAMPED_FORMAT = 2;
+
     static final long REPEATABLE = 0;
 }

@@ -13,17 +13,29 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** Sees a command through the log. A refusal is {@link BadInput}; after an {@link IOException} it may yet commit. */
-record ControlLog(Replica replica, ControlState state) {
+record ControlLog(Replica replica, ControlState state) implements CopyMerge.Log {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
     Outcome commit(long request, Command command) throws IOException, InterruptedException {
+        ControlState.View view = state.view();
+        boolean isUnstamped = view == null || !view.settings().hasStamps();
+        return commit(isUnstamped ? ControlEntry.UNSTAMPED_FORMAT : ControlEntry.FORMAT, request, command);
+    }
+
+    /** Only once {@link Upgrade every replica} can apply it. */
+    @Override
+    public void commitStamped(Command command) throws IOException, InterruptedException {
+        commit(ControlEntry.FORMAT, ControlEntry.REPEATABLE, command);
+    }
+
+    private Outcome commit(int format, long request, Command command) throws IOException, InterruptedException {
         boolean hasLost = hasLostEntries();
         if (hasLost && !(command instanceof Command.SetBack || command instanceof Command.Found)) {
             throw new IOException("control has yet to take note of `recover`");
         }
         // A founding that stands for a lost one must be older than all that the servers know.
         long atMs = hasLost && command instanceof Command.Found ? 0 : System.currentTimeMillis();
-        byte[] entry = Json.MAPPER.writeValueAsBytes(new ControlEntry(ControlEntry.FORMAT, request, atMs, command));
+        byte[] entry = Json.MAPPER.writeValueAsBytes(new ControlEntry(format, request, atMs, command));
         if (entry.length > Replica.MAX_COMMAND_BYTES) {
             throw new BadInput("the command is over " + Replica.MAX_COMMAND_BYTES + " bytes");
         }

@@ -9,7 +9,7 @@ import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
@@ -22,8 +22,9 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
-import hearthcast.server.directory.ReplicaEgress;
 import hearthcast.server.directory.Restarts;
+import hearthcast.server.health.HomeWatch;
+import hearthcast.server.isp.IspPieces;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -33,11 +34,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /** One control replica. It takes commands while it leads, and signs and supplies the directory while it is a member. */
 public final class ControlServer implements AutoCloseable {
@@ -47,7 +48,7 @@ public final class ControlServer implements AutoCloseable {
     static final String DOUBTED = "/control/doubted";
     static final String BACKUP = "/control/backup";
 
-    /** A parameter of a command: the operator's word that the origins which it moves have stopped. */
+    /** A parameter of a command: the operator's word that the origins which it moves, or does not know of, have stopped. */
     static final String STOPPED = "stopped";
 
     /** Another: that it signs every title again as it retires a key. Up to 0.5.0 commands missed some, and did not say this. */
@@ -65,9 +66,6 @@ public final class ControlServer implements AutoCloseable {
     private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
-    /** With the headers of all its packets, this comes to about 1,600. A replaced certificate adds to that. */
-    private static final int HANDSHAKE_BYTES = 2_200;
-
     /** One turn of a background thread. It is tried again after an {@link IOException}. */
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -76,16 +74,16 @@ public final class ControlServer implements AutoCloseable {
     private final Semaphore changes = new Semaphore(0);
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final LongAdder unpacedBytes = new LongAdder();
     private final Resources resources;
     private final Command.Found founding;
     private final ClusterDir cluster;
     private final AdminServer admin;
+    private final EnrolmentGate gate;
     private final Listener homes;
     private final Replica replica;
     private final ControlLog log;
     private final DirectorySupply supply;
-    private final Recall recall;
+    private final RestoreMerge restores;
     private final Lookups lookups;
     private final IdQueue ids;
     private final Thread signer =
@@ -114,19 +112,17 @@ public final class ControlServer implements AutoCloseable {
         admin = resources.add(AdminServer.start(cluster, me));
         admin.health(
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
-        homes = resources.add(
-                Listener.tls(me.listenAt(me.port()), cluster.tls(), null, () -> unpacedBytes.add(HANDSHAKE_BYTES)));
+        gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
+        homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::beforeHandshake));
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
-        resources.add(
-                ReplicaEgress.start(resources.add(AdminClient.server(cluster)), () -> listing, unpacedBytes::sum));
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
-        recall = resources.add(new Recall(cluster, log));
+        restores = resources.add(new RestoreMerge(cluster, log));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
@@ -183,13 +179,17 @@ public final class ControlServer implements AutoCloseable {
             return now == null ? 0 : (double) now.version();
         });
         Restarts.reportTo(admin.metrics(), me, cluster.spec(), () -> listing);
+        admin.metrics()
+                .gauge(Upgrade.FORMAT, "The newest format of the log that it can apply.", () -> ControlEntry.FORMAT);
         admin.metrics().gauge("control_titles", "Titles published.", () -> {
             Listing now = listing;
             return now == null ? 0 : now.titles().size();
         });
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
+        HomeWatch watch = resources.add(
+                new HomeWatch(AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
         resources
-                .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null))
+                .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null, watch::heldBack))
                 .serve(admin);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
         admin.route("GET", ALL_HEARD, Access.SERVER, 0, _ -> allHeard());
@@ -197,12 +197,18 @@ public final class ControlServer implements AutoCloseable {
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
         admin.route("POST", RESUME, Access.ADMIN, 0, this::resume);
         supply.serveServers(admin);
+        IspPieces.serve(admin, hash -> state.isps().pieces().get(hash));
+        admin.health("isps", () -> {
+            ControlState.View now = state.view();
+            return now == null || state.isps().lacking(now.settings().isps()).isEmpty()
+                    ? null
+                    : "the table of ISPs is newer than the backup, and no scheduler has it; run `hearthcast isps load`";
+        });
         supply.serveHomes(homes);
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), unpacedBytes)
-                .serve(homes, admin.metrics());
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), gate).serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }
@@ -225,12 +231,13 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Apply(ClusterSpec spec) && request.optional(STOPPED) != null) {
             command = new Command.ApplyMoving(spec);
         }
-        if (command instanceof Command.Publish(Title title, var after)) {
-            Title next = Programmes.supplied(title, view().pages());
+        if (command instanceof Command.Begin && !request.json(JsonNode.class).has("nonce")) {
+            throw new BadInput("upgrade this publisher: it is of 0.4.0 or earlier, whose restarts break live players");
+        }
+        if (command instanceof Command.Publish(Title next, var _)) {
             for (int edition : Programmes.announcedBefore(next, view().pages())) {
                 log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
             }
-            command = new Command.Publish(next, after);
         }
         return AdminReply.json(log.commit(request.number("request"), command));
     }
@@ -250,8 +257,20 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             lookups.prepare(view.settings(), spec);
         }
+        if (command instanceof Command.SetDefaultFallback) {
+            var _ = restores.beginStamps(view);
+        }
+        if ((command instanceof Command.StageIsps || command instanceof Command.SetIsps)
+                && !restores.beginStamps(view)) {
+            throw new BadInput("first upgrade all three control replicas");
+        }
+        if (command instanceof Command.SetIsps(List<String> hashes)
+                && state.isps().lacking(hashes).isEmpty()) {
+            // One that schedulers could not read would keep every later change from them.
+            state.isps().checkReadable(hashes);
+        }
         if (command instanceof Command.PrepareEpoch) {
-            var _ = recall.stillUnheard(view);
+            var _ = restores.stillUnheard(view);
         }
     }
 
@@ -273,8 +292,8 @@ public final class ControlServer implements AutoCloseable {
             if (request.optional(CAP) != null) {
                 // A cap that the rules refuse would otherwise fail unheard.
                 var _ = SettingsRules.apply(restored.view().settings(), new Command.SetCap(request.number(CAP)), 0);
-                recall.waive(request.number(CAP));
-            } else if (recall.silence() != null) {
+                restores.waive(new RestoreMerge.Word(request.number(CAP), request.optional(STOPPED) != null));
+            } else if (restores.silence() != null) {
                 throw new BadInput("control is " + awaited());
             }
         }
@@ -283,20 +302,22 @@ public final class ControlServer implements AutoCloseable {
 
     /** Only the leader asks the servers. */
     private String awaited() {
-        String silence = replica.isLeader() ? recall.silence() : null;
+        String silence = replica.isLeader() ? restores.silence() : null;
         return AWAITS_SERVERS
                 + (silence != null
                         ? ": " + silence
                         : "; start them all, or run `hearthcast control resume --cap-mbps MBPS`");
     }
 
+    /** Whether a server that is yet to be heard may know of a purge that covers this edition. */
     private AdminReply doubted(AdminRequest request) throws IOException, InterruptedException {
         int title = Math.clamp(request.number("title"), -1, Integer.MAX_VALUE);
-        long since = view().settings().gaps().stream()
-                .mapToLong(Gap::resumedIn)
-                .max()
-                .orElse(0);
-        return AdminReply.json(log.read(() -> state.losses().mayHavePurged(title, since)));
+        ControlState.View view = view();
+        StampedEdition edition =
+                StampedEdition.at(title, view.pages().getOrDefault(title / CatalogPage.IDS, CatalogPage.EMPTY));
+        boolean isNew = edition != null && edition.stamps().begun() > Math.max(0, Eras.of(view.settings()));
+        return AdminReply.json(
+                !isNew && log.read(() -> !state.losses().unheard().isEmpty()));
     }
 
     /** The directory's version if it has all that any server knew, or 0 while one has not been heard since a loss. */
@@ -376,7 +397,7 @@ public final class ControlServer implements AutoCloseable {
         ControlState.View view = state.view();
         ControlState.Image restored = state.restored();
         if (restored == null) {
-            recall.waive(null);
+            restores.waive(null);
         }
         if (!replica.isLeader()) {
             return;
@@ -388,18 +409,20 @@ public final class ControlServer implements AutoCloseable {
                     ControlEntry.REPEATABLE,
                     new Command.SetBack(replica.health().recoveries()));
         } else if (restored != null) {
-            recall.afterLoss(restored);
+            restores.afterLoss(restored);
         } else if (view == null) {
-            log.commit(ControlEntry.REPEATABLE, founding);
+            restores.found(founding);
         } else if (newestAtServers > view.version()) {
-            recall.afterSetback(view);
+            restores.afterSetback(view);
         } else if (rotations.size() > view.settings().rotations().size()) {
             log.commit(ControlEntry.REPEATABLE, new Command.Rotate(rotations));
         } else if (view.settings().cap().directory().isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.ShareCapWithDirectory());
         } else {
+            restores.awaitUpgrade(view);
+            restores.fetchIsps(view);
             lookups.refresh(view.settings());
-            recall.awaitUnheard(view);
+            restores.awaitUnheard(view);
         }
     }
 }

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ControlRestore;
+import hearthcast.client.directory.DirectoryStamps;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.raft.StateMachine;
@@ -27,7 +27,10 @@ import tools.jackson.core.JacksonException;
 
 /** What control replicates. Any thread may read its {@link #view}. */
 final class ControlState implements StateMachine {
-    private static final int IMAGE_FORMAT = 1;
+    /** Of a state with {@link DirectoryStamps}, which 0.6.0 would drop. */
+    static final int IMAGE_FORMAT = 2;
+
+    private static final int UNSTAMPED_IMAGE_FORMAT = 1;
     private static final String STARTING = "control is still starting";
     private static final int REMEMBERED_OUTCOMES = 4_096;
 
@@ -37,7 +40,10 @@ final class ControlState implements StateMachine {
     /** The state that goes into the directory. */
     record View(long version, ServerSettings settings, Map<Integer, CatalogPage> pages) {}
 
-    /** @param backedUpMs when a backup was taken or changes were lost, until a leader has resumed from it; otherwise 0 */
+    /**
+     * @param backedUpMs when a backup was taken or changes were lost, until a leader has resumed from it; otherwise 0
+     * @param lastStamp not in the directory, whose settings would then change with every title
+     */
     record Image(
             int format,
             View view,
@@ -48,9 +54,16 @@ final class ControlState implements StateMachine {
             long backedUpMs,
 
             @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            Optional<Losses> losses) {
+            Optional<Losses> losses,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            long lastStamp,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Map<String, byte[]> ispPieces) {
         Image with(View changed, int titleId) {
-            return new Image(format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs, losses);
+            return new Image(
+                    format, changed, titleId, nextSerial, enrolled, outcomes, backedUpMs, losses, lastStamp, ispPieces);
         }
 
         Image with(List<Outcome> remembered, Losses known) {
@@ -62,15 +75,19 @@ final class ControlState implements StateMachine {
                     enrolled,
                     remembered,
                     backedUpMs,
-                    Optional.of(known).filter(some -> !some.equals(Losses.NONE)));
+                    Optional.of(known).filter(some -> !some.equals(Losses.NONE)),
+                    lastStamp,
+                    ispPieces);
         }
     }
 
     private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
     private final Runnable onChange;
+    private final IspStore isps = new IspStore();
     private volatile @Nullable View view;
-    private CatalogRules titles = new CatalogRules(Map.of(), 0);
+    private CatalogEditor titles = new CatalogEditor(Map.of(), 0);
     private Enrolled enrolled = new Enrolled();
+    private long lastStamp;
     private volatile @Nullable Image backup;
     private volatile Losses losses = Losses.NONE;
 
@@ -97,6 +114,10 @@ final class ControlState implements StateMachine {
         return backup;
     }
 
+    IspStore isps() {
+        return isps;
+    }
+
     Losses losses() {
         return losses;
     }
@@ -117,7 +138,7 @@ final class ControlState implements StateMachine {
         byte[] json = new byte[command.remaining()];
         command.get(json);
         ControlEntry entry = Json.MAPPER.readValue(json, ControlEntry.class);
-        if (entry.format() != ControlEntry.FORMAT) {
+        if (entry.format() != ControlEntry.FORMAT && entry.format() != ControlEntry.UNSTAMPED_FORMAT) {
             throw new IllegalStateException("control's log has format " + entry.format() + ": upgrade this replica");
         }
         return Json.MAPPER.writeValueAsBytes(apply(entry, true));
@@ -151,8 +172,10 @@ final class ControlState implements StateMachine {
     public void restore(InputStream in) throws IOException {
         byte[] json = in.readAllBytes();
         outcomes.clear();
-        titles = new CatalogRules(Map.of(), 0);
+        titles = new CatalogEditor(Map.of(), 0);
         enrolled = new Enrolled();
+        lastStamp = 0;
+        isps.restore(Map.of());
         view = null;
         backup = null;
         losses = Losses.NONE;
@@ -165,7 +188,7 @@ final class ControlState implements StateMachine {
         } catch (JacksonException e) {
             throw new IOException("control's snapshot cannot be read", e);
         }
-        if (image.format != IMAGE_FORMAT) {
+        if (image.format != IMAGE_FORMAT && image.format != UNSTAMPED_IMAGE_FORMAT) {
             throw new IOException("control's snapshot has format " + image.format + ": upgrade this replica");
         }
         restore(image);
@@ -178,8 +201,10 @@ final class ControlState implements StateMachine {
             backup = image;
             return;
         }
-        titles = new CatalogRules(image.view.pages, image.nextTitle);
+        titles = new CatalogEditor(image.view.pages, image.nextTitle);
         enrolled = new Enrolled(image.nextSerial, image.enrolled);
+        lastStamp = image.lastStamp;
+        isps.restore(image.ispPieces);
         view = image.view;
         backup = null;
         onChange.run();
@@ -187,14 +212,16 @@ final class ControlState implements StateMachine {
 
     private Image image(View now, long backedUpMs) {
         return new Image(
-                IMAGE_FORMAT,
+                now.settings.hasStamps() ? IMAGE_FORMAT : UNSTAMPED_IMAGE_FORMAT,
                 now,
                 titles.nextId(),
                 enrolled.nextSerial(),
                 enrolled.marks(),
                 List.of(),
                 backedUpMs,
-                Optional.empty());
+                Optional.empty(),
+                lastStamp,
+                isps.pieces());
     }
 
     /** Versions follow the calendar as well as rising by themselves, so that they stay apart if control is set back. */
@@ -207,67 +234,121 @@ final class ControlState implements StateMachine {
         if (restored != null) {
             return decideRestored(restored, entry);
         }
+        boolean hasStamps = entry.format() == ControlEntry.FORMAT;
+        View unstamped = view;
+        if (hasStamps && unstamped != null && !unstamped.settings.hasStamps()) {
+            beginStamps(unstamped, entry.atMs());
+        }
         View old = view;
         long oldVersion = old == null ? 0 : old.version;
-        long version = Math.max(oldVersion + 1, entry.atMs());
+        long version = Math.max(Math.max(oldVersion + 1, entry.atMs()), outranked(entry.command(), oldVersion));
         try {
-            ServerSettings settings = old == null ? found(entry.command(), version) : old.settings;
+            ServerSettings before = old == null ? found(entry.command(), version, hasStamps) : old.settings;
+            ServerSettings settings = before;
+            long stamp = before.hasStamps() ? lastStamp + 1 : 0;
+            CatalogRules catalog = new CatalogRules(titles, before, stamp);
             if (isGuarded) {
-                new Preconditions(settings, titles, enrolled, losses).check(entry.command(), version);
+                new Preconditions(before, catalog, enrolled, losses).check(entry.command(), version);
             }
-            AdmissionKeys keysBefore = settings.keys();
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _,
-                        Command.Barrier _,
-                        Command.Gone _,
-                        Command.SetBack _,
-                        Command.Resume _,
-                        Command.Note _ -> {}
+                case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))
                             .toList());
-                case Command.Refresh theirs -> titles.apply(losses.sparing(theirs), entry.atMs());
-                case Command.TakeListing theirs -> titles.apply(losses.sparing(theirs, titles::isListed), entry.atMs());
-                case Command.TakeIn(long seen, ServerSettings theirs) -> {
-                    version = Math.max(version, seen + SKIPPED_VERSIONS);
-                    ServerSettings spared = losses.sparing(theirs, settings);
-                    settings = Gaps.merged(settings, spared, seen, version);
-                    old = null;
+                case Command.OldRecall command -> {
+                    CatalogRules.require(stamp == 0, "control no longer takes this command");
+                    settings = new OldRestores(losses).apply(command, before, titles, version);
                 }
-                case Command.TakeInAwaited(long seen, ServerSettings theirs) -> {
-                    version = Math.max(version, seen + SKIPPED_VERSIONS);
-                    ServerSettings merged = Gaps.merged(settings, losses.sparing(theirs, settings), seen, version);
-                    settings = losses.itemised(
-                            merged.with(merged.keys().stillRetiring(settings.keys())), theirs, settings);
-                    old = null;
-                }
-                case Command.CatchUp(long seen, ServerSettings theirs) -> {
-                    if (seen > oldVersion) {
-                        version = Math.max(version, seen + SKIPPED_VERSIONS);
-                        settings = settings.with(settings.keys().mergedWith(theirs.keys()));
-                        old = null;
+                case Command.Outrank(long theirs) -> {
+                    if (theirs >= Eras.of(before)) {
+                        Eras.Rise rise =
+                                new Eras.Rise(Eras.of(before), theirs, Eras.after(theirs, entry.atMs(), oldVersion));
+                        settings = rise.apply(before, oldVersion, titles);
+                        lastStamp = Math.max(rise.era(), rise.moved(lastStamp));
                     }
                 }
-                case Command.EnrolAll all -> value = enrolled.addAll(all, settings);
-                case Command.Enrol(String region) -> value = enrol(settings.spec(), region);
-                case Command.OfCatalog command -> value = titles.apply(command, entry.atMs());
-                case Command.OfSettings command ->
-                    settings = Gaps.noted(
-                            settings,
-                            Gaps.settlingCap(settings, SettingsRules.apply(settings, command, version), command),
-                            losses.unheard().isEmpty() ? Set.of() : Gaps.setBy(command));
+                case Command.OfPages command -> settings = new CatalogMerge(titles, before).apply(command);
+                case Command.MergeSettings(long seen, ServerSettings theirs) -> {
+                    settings = SettingsMerge.of(before, oldVersion, theirs, seen, version);
+                    followDefaultFallback(before, settings);
+                }
+                case Command.CatchUp(long seen, ServerSettings theirs) -> {
+                    if (seen > oldVersion && stamp == 0) {
+                        settings = before.with(before.keys().mergedWith(theirs.keys()));
+                    }
+                }
+                case Command.StageIsps(byte[] piece) -> isps.stage(piece, before.isps());
+                case Command.EnrolAll all -> value = enrolled.addAll(all, before);
+                case Command.Enrol(String region) -> value = enrol(before.spec(), region);
+                case Command.OfCatalog command -> value = catalog.apply(command, entry.atMs());
+                case Command.OfSettings command -> settings = change(before, command, catalog, version, stamp);
             }
-            losses = losses.noting(entry.command(), settings, version).notingToken(keysBefore, settings.keys());
-            if (new View(oldVersion, settings, titles.pages()).equals(old)) {
+            if (stamp == 0) {
+                losses = new OldNotes(losses).noting(entry.command(), settings, version);
+            }
+            losses = losses.notingToken(before.keys(), settings.keys());
+            if (outranked(entry.command(), oldVersion) == 0
+                    && new View(oldVersion, settings, titles.pages()).equals(old)) {
                 return new Outcome(entry.request(), oldVersion, value, "");
             }
-            view = new View(version, settings, titles.pages());
-            onChange.run();
+            lastStamp = Math.max(lastStamp, stamp);
+            show(version, settings);
             return new Outcome(entry.request(), version, value, "");
         } catch (BadInput refusal) {
             return new Outcome(entry.request(), oldVersion, 0, String.valueOf(refusal.getMessage()));
+        }
+    }
+
+    /** The least version after a command that other nodes' versions must give way to, or 0. */
+    private static long outranked(Command command, long ours) {
+        return switch (command) {
+            case Command.MergeSettings(long seen, var _) -> seen + SKIPPED_VERSIONS;
+            case Command.TakeIn(long seen, var _) -> seen + SKIPPED_VERSIONS;
+            case Command.TakeInAwaited(long seen, var _) -> seen + SKIPPED_VERSIONS;
+            case Command.CatchUp(long seen, var _) when seen > ours -> seen + SKIPPED_VERSIONS;
+            default -> 0;
+        };
+    }
+
+    private void show(long version, ServerSettings settings) {
+        view = new View(version, settings, titles.pages());
+        onChange.run();
+    }
+
+    private void beginStamps(View unstamped, long nowMs) {
+        ServerSettings settings = unstamped.settings.with(DirectoryStamps.after(unstamped.version));
+        if (!losses.changedIn().isEmpty()) {
+            settings = new OldNotes(losses).toStamps(settings, titles);
+            losses = losses.withNotes(Map.of());
+        }
+        lastStamp = OldNotes.KEPT;
+        show(Math.max(unstamped.version + 1, nowMs), settings);
+    }
+
+    private ServerSettings change(
+            ServerSettings before, Command.OfSettings command, CatalogRules catalog, long version, long stamp) {
+        ServerSettings after =
+                SettingsRules.settlingCap(before, SettingsRules.apply(before, command, version), command);
+        if (stamp == 0) {
+            return new OldRestores(losses).noted(before, after, command);
+        }
+        switch (command) {
+            case Command.SetDefaultFallback(String template) -> catalog.setAllFallbacks(template);
+            case Command.SetIsps(List<String> hashes) -> isps.use(hashes);
+            case Command.Revoke(long home, boolean on) -> Revocations.stamp(titles, home, on, stamp);
+            case Command.RevokeAll(List<Long> homes, boolean on) ->
+                homes.forEach(home -> Revocations.stamp(titles, home, on, stamp));
+            default -> {}
+        }
+        titles.flush();
+        return Setting.stamped(before, after, command, stamp);
+    }
+
+    private void followDefaultFallback(ServerSettings before, ServerSettings after) {
+        if (Setting.DEFAULT_FALLBACK.stampIn(after) > Setting.DEFAULT_FALLBACK.stampIn(before)) {
+            new CatalogMerge(titles, after).settle(Set.copyOf(titles.named().keySet()));
         }
     }
 
@@ -286,30 +367,25 @@ final class ControlState implements StateMachine {
                 : losses.setBack(recoveries, titles.nextId(), true);
     }
 
-    /** The servers' settings replace the backup's. The catalogue goes back, but cannot bring back what was deleted. */
+    /** The pages take in what the servers know. The settings do so in one step, as control resumes. */
     private Outcome decideRestored(Image image, ControlEntry entry) {
         View was = image.view;
         switch (entry.command()) {
             case Command.Resume at -> {
-                losses = losses.withUnheard(at.unheard());
-                int nextTitle = Math.max(image.nextTitle, at.nextTitle());
-                Gap gap = new Gap(
-                        at.version(), at.heard(), at.changed(), nextTitle, at.nextSerial(), at.blind(), at.statedCap());
-                titles = new CatalogRules(was.pages, nextTitle);
-                enrolled = new Enrolled(at.nextSerial(), image.enrolled);
-                view = new View(
-                        at.version(),
-                        Gaps.opened(at.settings().resumedWithout(at.unheard(), at.version()), gap),
-                        was.pages);
-                backup = null;
-                onChange.run();
+                resume(image, at);
                 return new Outcome(entry.request(), at.version(), 0, "");
             }
-            case Command.Note(long version, List<String> changed) -> losses = losses.noting(changed, version);
-            case Command.OfCatalog command
-            when command instanceof Command.OfRecall -> {
-                CatalogRules known = new CatalogRules(was.pages, image.nextTitle);
-                known.apply(command, entry.atMs());
+            case Command.OfPages command -> {
+                CatalogEditor known = new CatalogEditor(was.pages, image.nextTitle);
+                ServerSettings settings = new CatalogMerge(known, was.settings).apply(command);
+                backup = image.with(new View(was.version, settings, known.pages()), known.nextId());
+            }
+            case Command.Note(long version, List<String> changed) ->
+                losses = new OldNotes(losses).noting(changed, version);
+            case Command.OldRecall command
+            when !(command instanceof Command.TakeIn || command instanceof Command.TakeInAwaited) -> {
+                CatalogEditor known = new CatalogEditor(was.pages, image.nextTitle);
+                new OldCatalogRecall(known).apply(command);
                 backup = image.with(new View(was.version, was.settings, known.pages()), known.nextId());
             }
             default -> {
@@ -319,9 +395,41 @@ final class ControlState implements StateMachine {
         return new Outcome(entry.request(), 0, 0, "");
     }
 
-    private static ServerSettings found(Command command, long version) {
+    private void resume(Image image, Command.Resume at) {
+        int nextTitle = Math.max(image.nextTitle, at.nextTitle());
+        losses = losses.withUnheard(at.unheard());
+        titles = new CatalogEditor(image.view.pages, nextTitle);
+        enrolled = new Enrolled(at.nextSerial(), image.enrolled);
+        isps.restore(image.ispPieces);
+        ServerSettings settings = at.settings();
+        if (settings.hasStamps()) {
+            settings = settings.with(
+                    settings.keys().withRevoked(image.view.settings.keys().revoked()));
+            followDefaultFallback(image.view.settings, settings);
+            losses = losses.withNotes(Map.of());
+            lastStamp = Eras.stampOfResume(settings);
+        } else {
+            settings = settings.resumedWithout(at.unheard(), at.version());
+        }
+        view = new View(
+                at.version(),
+                settings.after(new ControlRestore(
+                        at.version(),
+                        at.heard(),
+                        at.changed(),
+                        nextTitle,
+                        at.nextSerial(),
+                        at.blind(),
+                        at.statedCap())),
+                titles.pages());
+        backup = null;
+        onChange.run();
+    }
+
+    private static ServerSettings found(Command command, long version, boolean hasStamps) {
         if (command instanceof Command.Found found) {
-            return SettingsRules.found(found, version);
+            ServerSettings settings = SettingsRules.found(found, version);
+            return hasStamps ? settings.with(DirectoryStamps.after(version)) : settings;
         }
         throw new BadInput(STARTING);
     }

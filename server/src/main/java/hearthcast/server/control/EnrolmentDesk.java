@@ -11,6 +11,7 @@ import hearthcast.client.enrolment.Papers;
 import hearthcast.common.io.Sha256;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.Handler;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
@@ -24,9 +25,6 @@ import java.util.concurrent.atomic.LongAdder;
 final class EnrolmentDesk {
     private static final int MAX_BODY_BYTES = 1_024;
 
-    /** The most that a reply takes, with all headers. */
-    private static final int REPLY_BYTES = 600;
-
     /** Supplies the settings in force, or fails while they are not known. */
     interface CurrentSettings {
         ServerSettings get() throws IOException;
@@ -35,28 +33,32 @@ final class EnrolmentDesk {
     private final IdQueue ids;
     private final ReturnPasses passes;
     private final CurrentSettings settings;
-    private final LongAdder sentBytes;
+    private final EnrolmentGate gate;
     private final LongAdder enrolled = new LongAdder();
     private final LongAdder rekeyed = new LongAdder();
     private final LongAdder refused = new LongAdder();
 
-    EnrolmentDesk(IdQueue ids, ReturnPasses passes, CurrentSettings settings, LongAdder sentBytes) {
-        this.sentBytes = sentBytes;
+    EnrolmentDesk(IdQueue ids, ReturnPasses passes, CurrentSettings settings, EnrolmentGate gate) {
+        this.gate = gate;
         this.ids = ids;
         this.passes = passes;
         this.settings = settings;
     }
 
     void serve(Listener homes, Metrics metrics) {
-        homes.route("POST", ENROL, Access.ANYONE, MAX_BODY_BYTES, request -> enrol(request.json(Application.class)));
-        homes.route("POST", REKEY, Access.ANYONE, MAX_BODY_BYTES, request -> rekey(request.json(Papers.class)));
+        homes.route(
+                "POST", ENROL, Access.ANYONE, MAX_BODY_BYTES, paid(request -> enrol(request.json(Application.class))));
+        homes.route("POST", REKEY, Access.ANYONE, MAX_BODY_BYTES, paid(request -> rekey(request.json(Papers.class))));
         metrics.counter("control_enrolled", "Homes that this replica enrolled.", enrolled::sum);
         metrics.counter("control_rekeyed", "Homes that it moved to the current epoch.", rekeyed::sum);
         metrics.counter("control_homes_refused", "Wrong tokens, wrong keys and revoked homes.", refused::sum);
     }
 
+    private Handler paid(Handler handler) {
+        return request -> gate.awaitReply() ? handler.handle(request) : AdminReply.HANG_UP;
+    }
+
     private AdminReply enrol(Application application) throws IOException, InterruptedException {
-        sentBytes.add(REPLY_BYTES);
         ServerSettings now = settings.get();
         if (!Sha256.ofToken(application.token()).equals(now.keys().enrolmentTokenHash())) {
             return refuse("the enrolment token is not accepted; get a current join file");
@@ -67,7 +69,6 @@ final class EnrolmentDesk {
     }
 
     private AdminReply rekey(Papers shown) throws IOException {
-        sentBytes.add(REPLY_BYTES);
         AdmissionKeys now = settings.get().keys();
         if (now.revoked().contains(shown.id())) {
             return refuse("this box has been revoked");

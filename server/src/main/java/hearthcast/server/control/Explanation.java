@@ -4,6 +4,7 @@ import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.Locality;
 import hearthcast.core.scheduler.BoxReport;
 import hearthcast.core.scheduler.TitleReport;
 import hearthcast.protocol.auth.HomeId;
@@ -84,16 +85,31 @@ public final class Explanation {
                     + " started, offers no slots, cannot reach them over UDP, speaks another version of the protocol,"
                     + " or has a key that was retired.");
         }
-        return List.of(
+        List<String> lines = new ArrayList<>(List.of(
                 verdict(box),
                 reach(box),
                 "%d of %d slots are in use, and it holds %,d shelves."
                         .formatted(box.leased(), box.slots(), box.shelves()),
                 "Its speed is put at %s Mbps, its trust at %.2f, and its chance of staying another minute at %.3f."
-                        .formatted(roundMbps(box.measuredBytesPerS()), box.trust(), box.stays()));
+                        .formatted(roundMbps(box.measuredBytesPerS()), box.trust(), box.stays())));
+        box.locality().ifPresent(where -> lines.add(ofLocality(where)));
+        return lines;
+    }
+
+    public static String ofLocality(Locality where) {
+        if (where.equals(Locality.UNLISTED)) {
+            return "No prefix in the table of ISPs covers it.";
+        }
+        return "Its ISP is " + where.isp()
+                + "."
+                + (where.lends() ? "" : " It never lends.")
+                + (where.crosses() ? "" : " It never crosses to another ISP.");
     }
 
     private static String verdict(BoxReport box) {
+        if (!box.locality().map(Locality::lends).orElse(true)) {
+            return "It gets no work, since the table of ISPs says that its prefix never lends.";
+        }
         if (!box.lending()) {
             return "It has stopped lending: it went offline, or its household's limits are in force.";
         }

@@ -3,7 +3,7 @@ package hearthcast.server.control;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.SegmentKey;
@@ -199,7 +199,7 @@ public final class OldControlLog implements StateMachine {
                         image,
                         entry,
                         version,
-                        Gaps.opened(theirs, new Gap(version, seen, Set.of(), 0, 0, false, Optional.empty())));
+                        theirs.after(new ControlRestore(version, seen, Set.of(), 0, 0, false, Optional.empty())));
             }
             default -> resume(image, entry, Math.max(was.version() + 1, entry.atMs()), was.settings());
         }
@@ -216,6 +216,8 @@ public final class OldControlLog implements StateMachine {
                 image.enrolled(),
                 List.of(),
                 0,
-                image.losses()));
+                image.losses(),
+                0,
+                Map.of()));
     }
 }

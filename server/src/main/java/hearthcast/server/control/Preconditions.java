@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.ServerSettings;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
             }
             case Command.Begin begin ->
                 require(
-                        !begin.nonce().isNone() || settings.gaps().stream().noneMatch(Gap::blind),
+                        !begin.nonce().isNone() || settings.gaps().stream().noneMatch(ControlRestore::blind),
                         "upgrade this publisher: control was restored while most servers' directories were in doubt, so homes could take"
                                 + " an earlier title's video for what it signs");
             case Command.Apply(ClusterSpec spec) -> {
@@ -51,6 +51,8 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                                         .distinct()
                                         .collect(joining(", "))
                                 + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
+            case Command.SetDefaultFallback _ ->
+                require(settings.hasStamps(), "first upgrade all three control replicas");
             case Command.Revoke(long home, boolean _) -> checkEnrolled(home);
             case Command.RevokeAll(List<Long> homes, boolean _) -> homes.forEach(this::checkEnrolled);
             default -> {}

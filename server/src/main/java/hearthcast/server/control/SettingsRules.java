@@ -24,10 +24,14 @@ import java.util.stream.Collectors;
 
 /** How each command changes the settings, or why it may not. */
 final class SettingsRules {
-    /** After a restore the settings go through the log in one entry, of which these take two thirds. */
+    /** Every server holds the list, and control signs it whole with each change of the settings. */
     static final int MAX_REVOKED = 150_000;
 
     static final int MAX_EPOCHS = 8;
+
+    /** Frees what a restore has {@linkplain ServerSettings#leavingRoomForUnknown held}. */
+    static final Command.OfSettings NO_UNKNOWN_ORIGIN =
+            new Command.ConfirmDirectoryShare(ServerSettings.UNKNOWN_ORIGIN, Long.MAX_VALUE);
 
     private SettingsRules() {}
 
@@ -43,6 +47,15 @@ final class SettingsRules {
 
     /** The version is that of the directory which will show the change. */
     static ServerSettings apply(ServerSettings old, Command.OfSettings command, long version) {
+        ServerSettings next = changed(old, command, version);
+        // An unknown origin's share is unknown too, so a higher cap frees nothing.
+        return next.cap().leavers().containsKey(ServerSettings.UNKNOWN_ORIGIN)
+                        && next.cap().ofOrigins() > 0
+                ? next.with(next.cap().heldForLeaver(ServerSettings.UNKNOWN_ORIGIN, version))
+                : next;
+    }
+
+    private static ServerSettings changed(ServerSettings old, Command.OfSettings command, long version) {
         AdmissionKeys keys = old.keys();
         return switch (command) {
             case Command.Apply(ClusterSpec spec) -> reshape(old, spec, version);
@@ -93,17 +106,12 @@ final class SettingsRules {
                 old.with(old.cap().need(scheduler, bytesPerS, version));
             case Command.ShareCapWithDirectory() ->
                 old.with(old.cap().withDirectory(old.cap().bytesPerS(), old.spec(), version));
-            case Command.SetPeerUpload(boolean on) ->
-                new ServerSettings(
-                        old.spec(),
-                        on,
-                        old.drained(),
-                        old.cap(),
-                        keys,
-                        old.lookups(),
-                        old.rotations(),
-                        old.leftOutPpm(),
-                        old.gaps());
+            case Command.SetIsps(List<String> hashes) -> old.withIsps(hashes);
+            case Command.SetPeerUpload(boolean on) -> old.withPeerUpload(on);
+            case Command.SetDefaultFallback(String template) -> {
+                var _ = DefaultFallback.of(template, "name");
+                yield old.withDefaultFallback(template);
+            }
             case Command.LeaveOut(int ppm) -> {
                 require(ppm >= 0 && ppm <= ServerSettings.ALL_PPM, "a share of homes must be from 0 to 100%");
                 yield old.leavingOut(ppm);
@@ -130,6 +138,16 @@ final class SettingsRules {
                 old.with(new AdmissionKeys(
                         keys.masters(), keys.epoch(), keys.changeOverS(), keys.revoked(), hash, keys.retired()));
         };
+    }
+
+    /** Once the operator has set the cap again, what late servers knew of it is no news. */
+    static ServerSettings settlingCap(ServerSettings before, ServerSettings after, Command.OfSettings command) {
+        return command instanceof Command.SetCap
+                        || before.cap().bytesPerS() != after.cap().bytesPerS()
+                ? after.withGaps(after.gaps().stream()
+                        .map(gap -> gap.withLowestCap(Optional.empty()))
+                        .toList())
+                : after;
     }
 
     /** At their former addresses. */
@@ -200,16 +218,7 @@ final class SettingsRules {
         if (!addresses(was.witnesses()).equals(addresses(spec.witnesses()))) {
             split = split.withOtherGrantors(version);
         }
-        return new ServerSettings(
-                spec,
-                old.peerUpload(),
-                drained,
-                split,
-                old.keys(),
-                old.lookups(),
-                old.rotations(),
-                old.leftOutPpm(),
-                old.gaps());
+        return old.with(spec).withDrained(drained).with(split);
     }
 
     private static Set<String> addresses(List<Server> servers) {

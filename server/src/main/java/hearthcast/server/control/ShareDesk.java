@@ -17,6 +17,7 @@ import hearthcast.server.directory.Witnesses;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ final class ShareDesk implements AutoCloseable {
 
     private final ControlLog log;
     private final Supplier<ControlState.@Nullable View> inForce;
+    private final Supplier<Set<Integer>> heldBack;
     private final AdminClient client;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Witnesses witnesses;
@@ -38,7 +40,12 @@ final class ShareDesk implements AutoCloseable {
     /** Under its own lock. It hears renewals all along, so that an election does not prolong the wait for a silent origin. */
     private final ShareWarden<Server> warden = new ShareWarden<>(Loop.nowUs());
 
-    ShareDesk(ClusterDir cluster, ControlLog log, Supplier<ControlState.@Nullable View> inForce) {
+    ShareDesk(
+            ClusterDir cluster,
+            ControlLog log,
+            Supplier<ControlState.@Nullable View> inForce,
+            Supplier<Set<Integer>> heldBack) {
+        this.heldBack = heldBack;
         this.log = log;
         this.inForce = inForce;
         client = AdminClient.server(cluster);
@@ -145,6 +152,7 @@ final class ShareDesk implements AutoCloseable {
     private void review(CapTable<Server> table) throws IOException, InterruptedException {
         ShareWarden.Findings<Server> found;
         synchronized (warden) {
+            warden.holdBack(heldBack.get());
             found = warden.poll(table, Loop.nowUs());
         }
         found.inquiries().forEach(inquiry -> threads.execute(() -> inquire(inquiry)));

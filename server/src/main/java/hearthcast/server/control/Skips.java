@@ -1,7 +1,7 @@
 package hearthcast.server.control;
 
 import hearthcast.client.cluster.ClusterSpec;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.auth.HomeId;
@@ -82,7 +82,10 @@ final class Skips {
     long nextSerial(ServerSettings heard) {
         long known = Math.max(
                 image.nextSerial(),
-                heard.gaps().stream().mapToLong(Gap::firstSerial).max().orElse(0));
+                heard.gaps().stream()
+                        .mapToLong(ControlRestore::firstSerial)
+                        .max()
+                        .orElse(0));
         long byCalendar = byCalendar(nowMs);
         boolean isCredible =
                 ageMs > 0 && byCalendar > known && byCalendar < MOST_SERIALS - MOST_SERIALS / MOST_IS_ONE_IN;

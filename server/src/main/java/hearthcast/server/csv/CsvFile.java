@@ -1,6 +1,7 @@
 package hearthcast.server.csv;
 
 import hearthcast.BadInput;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
@@ -9,93 +10,183 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
+import tools.jackson.dataformat.csv.CsvSchema;
 
 /** Reads the named columns of a CSV file, among any others. */
 public final class CsvFile {
     private static final int MAX_ROWS = 1_000_000;
 
+    /** A sheet's header is looked for among so many first lines, with each of the separators that spreadsheets write. */
+    private static final int HEADER_WITHIN_LINES = 20;
+
+    private static final List<String> SEPARATORS = List.of(",", ";", "\t");
+
     /**
      * One row.
      *
-     * @param where the file and row, to start a message with
      * @param values of the columns that were asked for, in that order
      */
-    public record Row(String where, List<String> values) {}
+    public record Row(Path file, int number, List<String> values) {
+        /** The file and row, to start a message with. */
+        public String where() {
+            return file + " row " + number + ": ";
+        }
+    }
 
-    private CsvFile() {}
+    private enum Form {
+        STRICT,
+        MAY_BE_BARE,
+        SHEET
+    }
+
+    private record Layout(int linesAbove, char separator) {
+        static final Layout PLAIN = new Layout(0, ',');
+    }
+
+    private final Path file;
+    private final List<String> columns;
+    private final List<String> required;
+    private final Form form;
+
+    private CsvFile(Path file, List<String> columns, int required, Form form) {
+        this.file = file;
+        this.columns = columns;
+        this.required = columns.subList(0, required);
+        this.form = form;
+    }
 
     /** Throws {@link BadInput} if the file cannot be read, or lacks a column. */
     public static void read(Path file, List<String> columns, Consumer<Row> each) {
-        read(file, columns, false, each);
+        var _ = new CsvFile(file, columns, columns.size(), Form.STRICT).forEach(each);
     }
 
     /** The same for one column, which needs no header if it is the file's only one. */
     public static void readColumn(Path file, String column, Consumer<Row> each) {
-        read(file, List.of(column), true, each);
+        var _ = new CsvFile(file, List.of(column), 1, Form.MAY_BE_BARE).forEach(each);
     }
 
-    private static void read(Path file, List<String> columns, boolean mayBeBare, Consumer<Row> each) {
+    /**
+     * The same, but it also takes semicolons or tabs, a title above the header, and rows that end early. It is not for numbers:
+     * between semicolons, 1.200 may mean either of two. Returns the header, in lower case.
+     *
+     * @param required how many of the columns must be there. Any later one that is not counts as empty.
+     */
+    public static List<String> readSheet(Path file, List<String> columns, int required, Consumer<Row> each) {
+        return new CsvFile(file, columns, required, Form.SHEET).forEach(each);
+    }
+
+    private List<String> forEach(Consumer<Row> each) {
         if (!Files.isRegularFile(file)) {
             throw new BadInput(file + (Files.exists(file) ? " is not a file" : " does not exist"));
         }
-        try (Reader text = Files.newBufferedReader(file);
-                MappingIterator<String[]> rows = new CsvMapper()
-                        .readerFor(String[].class)
-                        .with(CsvReadFeature.WRAP_AS_ARRAY)
-                        .readValues(skipByteOrderMark(text))) {
-            read(file, rows, columns, mayBeBare, each);
+        try (BufferedReader text = Files.newBufferedReader(file)) {
+            Layout layout = form == Form.SHEET ? findHeader() : Layout.PLAIN;
+            skipByteOrderMark(text);
+            for (int line = 0; line < layout.linesAbove; line++) {
+                var _ = text.readLine();
+            }
+            try (MappingIterator<String[]> rows = new CsvMapper()
+                    .readerFor(String[].class)
+                    .with(CsvSchema.emptySchema().withColumnSeparator(layout.separator))
+                    .with(CsvReadFeature.WRAP_AS_ARRAY)
+                    .with(CsvReadFeature.TRIM_SPACES)
+                    .readValues(text)) {
+                return forEach(rows, layout.linesAbove + 1, each);
+            }
         } catch (IOException | JacksonException e) {
             boolean isEncoding =
                     e instanceof CharacterCodingException || e.getCause() instanceof CharacterCodingException;
             String why = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-            throw new BadInput(file + (isEncoding ? " is not UTF-8 text" : " cannot be read as CSV: " + why), e);
+            throw new BadInput(
+                    file
+                            + (isEncoding
+                                    ? " is not UTF-8 text; save it as \"CSV UTF-8\""
+                                    : " cannot be read as CSV: " + why),
+                    e);
         }
     }
 
-    private static void read(
-            Path file, MappingIterator<String[]> rows, List<String> columns, boolean mayBeBare, Consumer<Row> each) {
+    private List<String> forEach(MappingIterator<String[]> rows, int firstNumber, Consumer<Row> each) {
         List<String> header = List.of();
-        for (int number = 1; rows.hasNextValue(); number++) {
-            List<String> row =
-                    Arrays.stream(rows.nextValue()).map(String::strip).toList();
-            String where = file + " row " + number + ": ";
-            if (number > MAX_ROWS) {
-                throw new BadInput(where + "no more than " + MAX_ROWS + " rows are read");
-            }
-            if (row.stream().allMatch(String::isEmpty)) {
+        for (int number = firstNumber, taken = 0; rows.hasNextValue(); number++) {
+            Row row = new Row(
+                    file,
+                    number,
+                    Arrays.stream(rows.nextValue()).map(CsvFile::clean).toList());
+            List<String> fields = row.values;
+            if (fields.stream().allMatch(String::isEmpty)) {
                 continue;
             }
             if (header.isEmpty()
-                    && mayBeBare
-                    && row.size() == 1
-                    && !row.getFirst().equalsIgnoreCase(columns.getFirst())) {
+                    && form == Form.MAY_BE_BARE
+                    && fields.size() == 1
+                    && !fields.getFirst().equalsIgnoreCase(columns.getFirst())) {
                 header = columns;
             } else if (header.isEmpty()) {
-                header = row.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
-                if (!header.containsAll(columns)) {
-                    throw new BadInput(where + "the header must name the columns " + String.join(" and ", columns)
-                            + ", between commas");
+                header = fields.stream()
+                        .map(name -> name.toLowerCase(Locale.ROOT))
+                        .toList();
+                if (!header.containsAll(required)) {
+                    throw new BadInput(row.where() + "the header must name the columns "
+                            + String.join(" and ", required) + ", between commas");
                 }
                 continue;
             }
-            if (row.size() != header.size()) {
-                throw new BadInput(where + "it has " + row.size() + " fields, and the header has " + header.size());
+            if (++taken > MAX_ROWS) {
+                throw new BadInput(row.where() + "no more than " + MAX_ROWS + " rows are read");
+            }
+            if (form == Form.SHEET
+                    ? !fields.stream().skip(header.size()).allMatch(String::isEmpty)
+                    : fields.size() != header.size()) {
+                throw new BadInput(
+                        row.where() + "it has " + fields.size() + " fields, and the header has " + header.size());
             }
             each.accept(new Row(
-                    where, columns.stream().map(header::indexOf).map(row::get).toList()));
+                    file,
+                    number,
+                    columns.stream()
+                            .map(header::indexOf)
+                            .map(at -> at >= 0 && at < fields.size() ? fields.get(at) : "")
+                            .toList()));
         }
+        return header;
     }
 
-    private static Reader skipByteOrderMark(Reader text) throws IOException {
+    private Layout findHeader() throws IOException {
+        try (BufferedReader text = Files.newBufferedReader(file)) {
+            skipByteOrderMark(text);
+            for (int above = 0; above < HEADER_WITHIN_LINES; above++) {
+                String line = Objects.requireNonNullElse(text.readLine(), "")
+                        .replace("\"", "")
+                        .toLowerCase(Locale.ROOT);
+                for (String separator : SEPARATORS) {
+                    if (Arrays.stream(line.split(separator, -1))
+                            .map(CsvFile::clean)
+                            .toList()
+                            .containsAll(required)) {
+                        return new Layout(above, separator.charAt(0));
+                    }
+                }
+            }
+        }
+        return Layout.PLAIN;
+    }
+
+    /** Text that was pasted from a web page brings spaces that do not break. */
+    private static String clean(String field) {
+        return field.replace('\u00A0', ' ').strip();
+    }
+
+    private static void skipByteOrderMark(Reader text) throws IOException {
         text.mark(1);
         if (text.read() != '\uFEFF') {
             text.reset();
         }
-        return text;
     }
 }

@@ -17,17 +17,24 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
         RATE,
         /** The same over a longer time, for what players do in bursts. */
         SLOW_RATE,
+        /** A rate that is shown against the cap, and so leaves out the time before that was last lowered. */
+        CAPPED_RATE,
         /** The sum of counters, with what they had reached in processes that have since stopped. */
         TOTAL,
         SUM,
         MAX,
-        MIN
+        MIN;
+
+        boolean isRate() {
+            return this == RATE || this == SLOW_RATE || this == CAPPED_RATE;
+        }
     }
 
     static final List<Figure> OF_SERVERS = List.of(
             rate("scheduler_asks_first"),
             new Figure(Played.BYTES, Kind.SLOW_RATE, "source"),
             new Figure(Played.BYTES, Kind.TOTAL, "source").as("total_"),
+            new Figure(Played.BYTES + Played.UNCONFIRMED, Kind.TOTAL, "source").as("total_"),
             new Figure(Played.HANDOVERS, Kind.TOTAL).as("total_"),
             rate("scheduler_answers_lowered"),
             rate("scheduler_asks_unmet_last_resort"),
@@ -44,13 +51,15 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             sum("scheduler_slots"),
             sum("scheduler_leased_slots"),
             max("scheduler_shortage"),
-            rate("origin_egress_bytes"),
+            new Figure("origin_egress_bytes", Kind.CAPPED_RATE),
             new Figure("origin_egress_bytes", Kind.TOTAL).as("total_"),
             new Figure("origin_frozen_channels", Kind.MIN),
             rate("origin_rescues_refused"),
             sum("origin_cap_bytes_per_second"),
             sum("origin_placement_bytes_per_second"),
-            rate("directory_egress_bytes"),
+            new Figure("reserved_egress_bytes", Kind.CAPPED_RATE),
+            new Figure("reserved_egress_bytes", Kind.TOTAL).as("total_"),
+            new Figure("directory_egress_bytes", Kind.CAPPED_RATE),
             new Figure("directory_egress_bytes", Kind.TOTAL).as("total_"),
             rate("ledger_receipts_credited"),
             rate("ledger_settled"),

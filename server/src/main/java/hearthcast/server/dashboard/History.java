@@ -6,6 +6,8 @@ import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Played.Tally;
+import hearthcast.protocol.Times;
+import hearthcast.server.health.Failing;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,17 +30,28 @@ final class History {
     /** A home that falls silent is missed if it has played within this time, by which all rates have forgotten it. */
     private static final long MISSED_FOR_NS = 2 * Readings.SLOW_WINDOW_NS;
 
+    /** Servers take a lower cap one by one, and may spend for a second what they had earned. */
+    private static final long CAP_SETTLES_NS = 1_500_000_000L;
+
     /** A smaller step up cures no shortage. */
     private static final double RAISE = 1.1;
 
     /** The figures of one round. One that no process reported is absent, not zero. */
     record Frame(long atMs, Map<String, Double> all, Map<String, Map<String, Double>> regions) {}
 
-    /** The state is {@code ok}, {@code leader}, {@code drained}, {@code unhealthy} or {@code down}. */
+    /** The state is {@code ok}, {@code leader}, {@code drained}, {@code failing}, {@code unhealthy} or {@code down}. */
     record ServerRow(String name, String role, String address, String state, String detail) {}
 
-    /** {@code borrowers} are the regions whose viewers may use other regions' boxes. */
-    record View(List<String> regions, List<String> borrowers, List<ServerRow> servers, int homes, List<Frame> frames) {}
+    /** {@code borrowers} are the regions whose viewers may use other regions' boxes, and {@code complaints} what control believes of homes' word. */
+    record View(
+            List<String> regions,
+            List<String> borrowers,
+            List<ServerRow> servers,
+            List<Complaint> complaints,
+            int homes,
+            List<Frame> frames) {}
+
+    record Complaint(String sentence, boolean isOfViewers) {}
 
     private final ClusterSpec spec;
     private final List<String> regions;
@@ -47,6 +60,9 @@ final class History {
     private final Map<URI, String> regionsOfHomes = new HashMap<>();
     private final Deque<Frame> frames = new ArrayDeque<>();
     private List<ServerRow> servers = List.of();
+    private double cap;
+    private long loweredNs = Times.LONG_AGO;
+    private List<Failing> findings = List.of();
 
     /** Processes are named by their metrics URLs. */
     History(ClusterSpec spec, List<URI> homes) {
@@ -59,6 +75,8 @@ final class History {
         Frame frame = new Frame(atMs, new HashMap<>(), new HashMap<>());
         List<ServerRow> rows = new ArrayList<>();
         shareWordOfSchedulers(answers);
+        long cappedForNs = followCap(atNs, answers, frame);
+        findings = Failing.among(statuses(spec.controls(), answers).toList());
         boolean hasControl = canCommit(spec.controls(), answers);
         for (Server server : spec.servers()) {
             ServerStatus status = answers.get(server.metricsUri());
@@ -69,23 +87,24 @@ final class History {
                         "down",
                         "does not answer at " + server.metricsUri().getAuthority()));
             } else {
-                List<String> problems = new ArrayList<>(status.problems());
+                List<String> failures = Failing.of(server, findings);
+                List<String> problems = new ArrayList<>(failures);
+                problems.addAll(status.problems());
                 if (hasControl && status.sum("directory_unchecked_seconds") > CUT_OFF_AFTER_S) {
                     problems.add("it has not heard control lately, and may be cut off");
                 }
-                rows.add(row(server, problems.isEmpty() ? state(status) : "unhealthy", String.join("; ", problems)));
-                own.add(atNs, status, totals(frame, server.region()));
+                String unwell = failures.isEmpty() ? "unhealthy" : "failing";
+                rows.add(row(server, problems.isEmpty() ? state(status) : unwell, String.join("; ", problems)));
+                own.add(atNs, cappedForNs, status, totals(frame, server.region()));
             }
             if (own.hasTotals()) {
                 totals(frame, server.region()).forEach(own::addTotalsTo);
             }
         }
         homes.forEach(home -> addHome(home, atNs, answers.get(home), frame));
-        statuses(spec.servers(), answers)
-                .filter(status -> status.has(CAP))
-                .max(Comparator.comparingDouble(status -> status.sum("directory_version")))
-                .ifPresent(newest -> frame.all.put(CAP, newest.sum(CAP)));
         frame.all.put("ledger_groups_stopped", (double) stoppedLedgerGroups(answers));
+        boolean isUnmeasured = !frame.all.containsKey("origin_egress_bytes");
+        frame.all.put("cap_just_lowered", isUnmeasured && cappedForNs < Readings.WINDOW_NS ? 1.0 : 0.0);
         frame.all.put("cap_lately_raised", wasCapLatelyRaised(frame) ? 1.0 : 0.0);
         servers = rows;
         frames.removeIf(earlier -> earlier.atMs >= atMs); // The calendar was set back.
@@ -105,8 +124,24 @@ final class History {
                         .map(RegionSpec::name)
                         .toList(),
                 servers,
+                findings.stream()
+                        .map(one -> new Complaint(one.sentence(), one.isOfViewers()))
+                        .toList(),
                 homes.size(),
                 frames.stream().filter(frame -> !isKnown || frame.atMs > atMs).toList());
+    }
+
+    /** Notes the cap in the frame, and returns for how long servers have kept to it or to less. */
+    private long followCap(long atNs, Map<URI, ServerStatus> answers, Frame frame) {
+        statuses(spec.servers(), answers)
+                .filter(status -> status.has(CAP))
+                .max(Comparator.comparingDouble(status -> status.sum("directory_version")))
+                .ifPresent(newest -> {
+                    loweredNs = newest.sum(CAP) < cap ? atNs : loweredNs;
+                    cap = newest.sum(CAP);
+                    frame.all.put(CAP, cap);
+                });
+        return atNs - loweredNs - CAP_SETTLES_NS;
     }
 
     private void shareWordOfSchedulers(Map<URI, ServerStatus> answers) {
@@ -130,7 +165,7 @@ final class History {
                     .findFirst()
                     .orElse("");
             regionsOfHomes.put(home, region);
-            own.add(atNs, status, totals(frame, region));
+            own.add(atNs, 0, status, totals(frame, region));
         } else {
             own.lastRates(atNs, Readings.SLOW_WINDOW_NS)
                     .forEach((key, rate) -> totals(frame, regionsOfHomes.getOrDefault(home, ""))

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** One process's latest answers, from which its rates come. A restart, which zeroes its counters, forgets all but totals. */
@@ -31,18 +32,22 @@ final class Readings {
         this.figures = figures;
     }
 
-    /** Takes an answer, and combines the process's figures into each of {@code totals}. Rates need a second answer. */
-    void add(long atNs, ServerStatus status, List<Map<String, Double>> totals) {
+    /**
+     * Takes an answer, and combines the process's figures into each of {@code totals}. Rates need a second answer.
+     *
+     * @param cappedForNs for how long the cap has been no higher than it is now
+     */
+    void add(long atNs, long cappedForNs, ServerStatus status, List<Map<String, Double>> totals) {
         Reading now = new Reading(atNs, status.sum("start_time_seconds"), new HashMap<>(), new HashSet<>());
         recent.removeIf(old -> old.startedS != now.startedS);
         while (recent.size() > 1 && atNs - recent.getFirst().atNs > SLOW_WINDOW_NS) {
             recent.removeFirst();
         }
         Reading longAgo = recent.peekFirst();
-        Reading lately = recent.stream()
-                .filter(old -> atNs - old.atNs <= WINDOW_NS)
-                .findFirst()
-                .orElse(recent.peekLast());
+        Reading lately = firstWithin(WINDOW_NS, atNs).orElse(recent.peekLast());
+        Reading capped = lately == null || atNs - lately.atNs <= cappedForNs
+                ? lately
+                : firstWithin(cappedForNs, atNs).orElse(null);
         recent.addLast(now);
         for (Figure figure : figures) {
             Map<String, Double> values = new HashMap<>();
@@ -56,8 +61,12 @@ final class Readings {
             if (figure.kind() == Figure.Kind.TOTAL) {
                 values.forEach((key, value) -> raise(now.startedS, key, value));
                 continue;
-            } else if (figure.kind() == Figure.Kind.RATE || figure.kind() == Figure.Kind.SLOW_RATE) {
-                Reading then = figure.kind() == Figure.Kind.RATE ? lately : longAgo;
+            } else if (figure.kind().isRate()) {
+                Reading then = switch (figure.kind()) {
+                    case SLOW_RATE -> longAgo;
+                    case CAPPED_RATE -> capped;
+                    default -> lately;
+                };
                 if (then == null) {
                     continue;
                 }
@@ -80,7 +89,7 @@ final class Readings {
     /** The slow rates over the window that ends now, of a process that has fallen silent. Empty if it was so throughout. */
     Map<String, Double> lastRates(long atNs, long windowNs) {
         Map<String, Double> rates = new HashMap<>();
-        recent.stream().filter(old -> atNs - old.atNs <= windowNs).findFirst().ifPresent(then -> {
+        firstWithin(windowNs, atNs).ifPresent(then -> {
             for (String key : recent.getLast().slowRates) {
                 double growth = recent.getLast().values.getOrDefault(key, 0.0) - then.values.getOrDefault(key, 0.0);
                 rates.put(key, Math.max(0, growth) * 1e9 / (double) windowNs);
@@ -98,6 +107,10 @@ final class Readings {
 
     boolean hasTotals() {
         return !totalsByStart.isEmpty();
+    }
+
+    private Optional<Reading> firstWithin(long windowNs, long atNs) {
+        return recent.stream().filter(old -> atNs - old.atNs <= windowNs).findFirst();
     }
 
     private void raise(double startedS, String key, double value) {

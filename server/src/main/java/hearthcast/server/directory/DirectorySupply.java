@@ -19,10 +19,10 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.server.directory.Outlet.Lane;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -63,7 +63,7 @@ public final class DirectorySupply {
     private volatile @Nullable Listing stock;
     private final PollSchedule schedule = new PollSchedule();
     private final Watchers watchers = new Watchers(DirectorySupply::nowMs);
-    private final PageNeed pageNeed = new PageNeed();
+    private volatile Consumer<AdminRequest> pollListener = _ -> {};
     private boolean servesHomes;
     private volatile @Nullable ExcerptSource excerpts;
 
@@ -101,9 +101,7 @@ public final class DirectorySupply {
         ExcerptSource before = excerpts;
         if (servesHomes && now != null) {
             ExcerptSource next = new ExcerptSource(now, before);
-            Map<String, byte[]> parts = now.parts(false);
-            parts.putAll(next.parts());
-            forHomes.stock(parts);
+            forHomes.stock(next.parts());
             excerpts = next;
             watchers.onVersion(now.version(), before == null || next.isNewsAfter(before));
         }
@@ -114,10 +112,6 @@ public final class DirectorySupply {
         if (now != null) {
             outlet.setShare(share.applyAsLong(now));
         }
-    }
-
-    long neededBytesPerS() {
-        return pageNeed.bytesPerS(nowMs());
     }
 
     /** Only for a server that supplies homes. */
@@ -167,7 +161,7 @@ public final class DirectorySupply {
                 0,
                 _ -> outlet.pace(
                         Lane.PRESSING, () -> AdminReply.json(trust.now().rotations())));
-        listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, this::headForHome);
+        listener.route("GET", DirectoryOffer.HEAD, Access.ANYONE, 0, this::refuseOldHome);
         listener.route("GET", ExcerptReply.POLL, Access.ANYONE, 0, this::excerpt);
         listener.route("GET", DirectoryOffer.PART, Access.ANYONE, 0, this::partForHome);
         listener.route(
@@ -176,6 +170,11 @@ public final class DirectorySupply {
                 Access.ANYONE,
                 0,
                 request -> outlet.pace(Lane.POLL_AGAIN, () -> isRevoked(request)));
+    }
+
+    /** The one listener is shown each home's poll. */
+    void onPoll(Consumer<AdminRequest> listener) {
+        pollListener = listener;
     }
 
     /** What only a scheduler does for homes. */
@@ -192,28 +191,24 @@ public final class DirectorySupply {
         hearsAllSchedulers = hearsAll;
     }
 
-    /** The poll of a home of 0.4.0, which then fetches every page that has changed. */
-    private AdminReply headForHome(AdminRequest request) {
-        return outlet.pace(
-                Lane.POLL,
-                () -> AdminReply.json(offer(
-                        request,
-                        nextPollInMs(),
-                        uncheckedMs.getAsLong(),
-                        excerpts().listing(),
-                        Listing::signed)));
+    /** The poll of a home of 0.4.0 or earlier. Until it lacks something it is only told when to come back, as refused homes come sooner. */
+    private AdminReply refuseOldHome(AdminRequest request) {
+        return outlet.pace(Lane.POLL, () -> {
+            Listing listing = stock();
+            if (listing.version() > request.number("after")) {
+                throw new IOException("this home runs a release before 0.6.0; upgrade it");
+            }
+            return AdminReply.json(offer(request, nextPollInMs(), uncheckedMs.getAsLong(), listing, Listing::signed));
+        });
     }
 
     private AdminReply partForHome(AdminRequest request) {
-        return outlet.pace(lane(request, Lane.PAGE, Lane.PAGE_AGAIN), () -> {
-            byte[] part = part(request, forHomes);
-            pageNeed.onAsked(part.length, nowMs());
-            return AdminReply.bytes(part);
-        });
+        return outlet.pace(lane(request, Lane.PAGE, Lane.PAGE_AGAIN), () -> AdminReply.bytes(part(request, forHomes)));
     }
 
     /** A home that is refused keeps no place among the polls to come, since it goes by its own back-off. */
     private AdminReply excerpt(AdminRequest request) {
+        pollListener.accept(request);
         String asked = request.optional(ExcerptQuery.PARAMETER);
         ExcerptQuery query = asked == null ? ExcerptQuery.NOTHING : ExcerptQuery.parse(asked);
         boolean followsUp = request.optional(ExcerptReply.FOLLOWS_UP) != null;

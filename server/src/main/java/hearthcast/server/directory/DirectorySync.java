@@ -9,14 +9,18 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.ServerDirectory;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.cap.CapTable;
+import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.ShareLease;
+import hearthcast.core.cap.Tenure;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
@@ -24,10 +28,14 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.server.bootstrap.Replicas;
+import hearthcast.server.health.Voices;
+import hearthcast.server.isp.HeldIsps;
+import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,6 +101,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     private final ClusterSpec configured;
     private final Server me;
+    private final HeldIsps isps;
     private final Witnesses witnesses;
     private final boolean startedEmpty;
     private volatile boolean heardControl;
@@ -113,6 +122,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private volatile @Nullable OriginShare leased;
 
     private final DirectorySupply supply;
+    private final Voices voices = new Voices(new SecureRandom().nextLong(), () -> Loop.nowUs() / 1_000);
     private final BusyTitles playedFromCaches = new BusyTitles();
     private final @Nullable Listener homes;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
@@ -120,7 +130,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final CountDownLatch checked = new CountDownLatch(1);
 
     private DirectorySync(ClusterDir cluster, Server me, Path dataDir, @Nullable Listener homes, LongConsumer meter) {
-        super(AdminClient.server(cluster), cluster.trust(), dataDir);
+        HeldIsps held = new HeldIsps(dataDir, me.role() == Role.SCHEDULER);
+        super(AdminClient.server(cluster), cluster.trust(), dataDir, held);
+        this.isps = held;
         this.configured = cluster.spec();
         this.me = me;
         this.supply =
@@ -192,6 +204,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         return listing().keyring();
     }
 
+    @Override
+    public IspTable isps() {
+        return isps.table();
+    }
+
     public ClusterSpec spec() {
         return listing().settings().spec();
     }
@@ -253,7 +270,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             return null;
         }
         if (listedAs(now).filter(now.settings().originsWithoutShare()::contains).isPresent()) {
-            return "it has no share of the cap until " + now.settings().shareAwaits();
+            return "it has no share of the cap until "
+                    + (hearsControl() && now.settings().cap().tenure(me.index()).presence() == Tenure.Presence.ABSENT
+                            ? "control finds that it serves homes again"
+                            : now.settings().shareAwaits());
         }
         return share != null && granted(now) > 0
                 ? "it has no lease on its share of the cap until it reaches control, half of the origins, or most schedulers and ledger replicas"
@@ -263,6 +283,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** The replaced editions that homes have lately played from their own caches, and so asked no shard for. */
     public List<Integer> playedFromCaches() {
         return playedFromCaches.recent();
+    }
+
+    /** What this scheduler's homes say of servers. */
+    public Voices voices() {
+        return voices;
     }
 
     /** Whether this scheduler should shed its work. */
@@ -291,6 +316,15 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         }
         RegionSpec region = spec.regions().get(spec.regionIndex(listed.region()));
         return local < region.shardsPerScheduler() ? local * region.schedulers().size() + listed.index() : -1;
+    }
+
+    /** What this scheduler's own shard number {@code local} needs to reserve egress. */
+    public Quota.Standing standing(int local) {
+        Listing now = listing();
+        return listedAs(now)
+                .filter(listed -> local < now.settings().spec().shards(listed))
+                .map(listed -> Senders.ofShard(now, listed, local, schedulersShare(now)))
+                .orElse(Senders.UNLISTED_SHARD);
     }
 
     /** Null if the title has not appeared in time. */
@@ -369,6 +403,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             return now == null ? 0 : (double) now.settings().cap().bytesPerS();
         });
         supply.serveServers(admin);
+        isps.serve(admin);
         Witnesses.serve(
                 admin, () -> mayVouch && !isUnseated(listing()) ? listing().version() : Witnesses.UNSURE);
         admin.route("GET", Seat.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(seat()));
@@ -376,6 +411,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         admin.route("GET", LeaseCalls.ROUTE, Access.SERVER, 0, request -> AdminReply.json(grantLease(request)));
         if (homes != null) {
             servePlayed(homes, admin);
+            supply.onPoll(this::hearUnenrolled);
+            admin.route("GET", Voices.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(voices.recent()));
             supply.serveHomes(homes);
             supply.serveWatchers(homes, this::hearsAllSchedulers, admin.metrics());
             supply.reportTo(admin.metrics());
@@ -386,6 +423,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private void servePlayed(Listener listener, AdminServer admin) {
         Played played = new Played();
         played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
+        played.reportUnconfirmedTo(admin.metrics());
         PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
         listener.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
             Played.Report report = request.json(Played.Report.class);
@@ -394,9 +432,20 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                     playedFromCaches.touch(id);
                 }
             }
+            if (report.ageMs() == 0) {
+                voices.hear(report.home(), Addresses.ofSender(request.caller()), report.words());
+            }
             Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
             return tally == null ? AdminReply.empty() : AdminReply.json(tally);
         });
+    }
+
+    private void hearUnenrolled(AdminRequest poll) {
+        String token = poll.optional(DirectoryFetcher.UNENROLLED);
+        Listing now = current();
+        if (token != null && now != null && token.equals(now.settings().keys().enrolmentTokenHash())) {
+            voices.hearUnenrolled(Addresses.ofSender(poll.caller()));
+        }
     }
 
     private void follow() {
@@ -412,7 +461,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             repeat(this::confirmShare);
         }
         if (me.role() == Role.SCHEDULER) {
-            repeat(this::tellNeed);
+            repeat(this::giveBackNeed);
         }
     }
 
@@ -517,15 +566,15 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         }
     }
 
-    private void tellNeed() throws InterruptedException {
+    /** A scheduler of 0.6.0 asked for more while older homes fetched whole pages from it, and may have been stopped meanwhile. */
+    private void giveBackNeed() throws InterruptedException {
         ready.await();
         Thread.sleep(SHARE_SETTLES);
         Listing now = listing();
         CapSplit split = now.settings().cap();
         String address = listedAs(now).orElse(me).hostAndPort();
-        long needed = supply.neededBytesPerS();
-        if (!split.need(address, needed, now.version()).equals(split)) {
-            tellControl(NEED_SHARE + "?scheduler=" + AdminClient.encode(address) + "&rate=" + needed);
+        if (!split.need(address, 0, now.version()).equals(split)) {
+            tellControl(NEED_SHARE + "?scheduler=" + AdminClient.encode(address) + "&rate=0");
         }
     }
 
@@ -549,7 +598,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         if (listed == null
                 || isUnseated(now)
                 || !split.shareOf(listed).awaitsConfirmation()
-                || (lease != null && !lease.mayConfirm())) {
+                || (lease != null && (!lease.mayConfirm() || lease.isOverdrawn()))) {
             return;
         }
         String who = listed.role() == Role.ORIGIN

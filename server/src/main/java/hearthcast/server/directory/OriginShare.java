@@ -5,6 +5,8 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.core.cap.Quota;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.cap.ShareLease;
 import hearthcast.transport.net.KernelClock;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,7 @@ public final class OriginShare {
     private volatile Server me;
     private volatile String seat;
     private volatile Runnable listener = () -> {};
+    private volatile @Nullable Reservations reservations;
     private boolean isListed;
 
     OriginShare(
@@ -60,6 +64,21 @@ public final class OriginShare {
     /** What this origin may send at this moment. */
     public synchronized long bytesPerS() {
         return isListed ? lease.bytesPerS(KernelClock.sinceBootUs()) : 0;
+    }
+
+    /** See {@link Reservations.Share#lastingBytesPerS}. */
+    public synchronized long lastingBytesPerS() {
+        return isListed ? lease.lastingBytesPerS(KernelClock.sinceBootUs(), Quota.TERM_US) : 0;
+    }
+
+    /** No lower share is confirmed while these are overdrawn. */
+    public void answerFor(Reservations made) {
+        reservations = made;
+    }
+
+    boolean isOverdrawn() {
+        Reservations made = reservations;
+        return made != null && made.isOverdrawn();
     }
 
     /** The one listener runs several times a second, and whenever a grantor answers. */

@@ -34,8 +34,6 @@ final class Outlet {
     /** A home waits 4 s for a reply, and within that its HTTP client asks a second time if it is hung up on. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(1_200);
 
-    private static final double LONGEST_SENDING_S = 2;
-
     /** A home that is refused has other servers to try, so it is not kept waiting to hear that. */
     private static final Duration LONGEST_REFUSAL_WAIT = Duration.ofMillis(200);
 
@@ -122,11 +120,6 @@ final class Outlet {
     /** How long a reply of this size takes of the share. */
     long costMs(int bodyBytes) {
         return (long) (1e3 * (double) wireBytes(bodyBytes, true) / rate());
-    }
-
-    /** The share under which a reply of this size arrives within a home's 4 s, even after the longest wait. */
-    static long shareFor(int bodyBytes) {
-        return (long) ((double) wireBytes(bodyBytes, true) / LONGEST_SENDING_S / (1 - BURST_SHARE));
     }
 
     void reportTo(Metrics metrics) {

@@ -5,7 +5,7 @@ import java.util.Set;
 
 /**
  * What the sizes of a rendition's encrypted sound or video show, which is all that there is to go by without the key. A message
- * that looks like ciphertext is out of place among them if no segment can have its size. Thread-safe.
+ * that looks like ciphertext is out of place among them if no segment of its duration can have its size. Thread-safe.
  */
 public final class SealedSizes {
     /** Messages are shorter. A longer file that fits no packets is more likely still being written. */
@@ -17,10 +17,23 @@ public final class SealedSizes {
     /** So many sizes fit a transport stream by chance once in 20,000. */
     private static final int SURE_SIZES = 4;
 
-    private final Set<Long> ofPackets = new HashSet<>();
-    private boolean hasOthers;
+    /** A rendition's least segment may be so many times smaller, for its duration, than any before it. */
+    private static final int SLACK = 2;
 
-    public synchronized void note(Shape shape, long size) {
+    /** The same for one of under half the usual duration, which may be a single frame that only tells what changed. */
+    private static final int SHORT_SLACK = 16;
+
+    /** Silence is that small at any bit rate: 47 frames of AAC a second, of 13 bytes each. */
+    private static final double SILENCE_BYTES_PER_MS = 0.6;
+
+    private final Set<Long> ofPackets = new HashSet<>();
+    private int noted;
+    private boolean hasOthers;
+    private double leastBytesPerMs = Double.MAX_VALUE;
+    private int longestMs;
+
+    /** {@code durationMs} is 0 if it is not known. */
+    public synchronized void note(Shape shape, long size, int durationMs) {
         if (!shape.isSealed() || !shape.isBlocks() || size < MESSAGE_BYTES) {
             return;
         }
@@ -29,15 +42,31 @@ public final class SealedSizes {
         } else if (ofPackets.size() < SURE_SIZES) {
             ofPackets.add(size);
         }
+        if (durationMs > 0) {
+            noted = Math.min(noted + 1, SURE_SIZES);
+            leastBytesPerMs = Math.min(leastBytesPerMs, (double) size / durationMs);
+            longestMs = Math.max(longestMs, durationMs);
+        }
     }
 
-    public synchronized boolean allow(Shape shape, long size) {
+    /** {@code isSound} is whether its manifest says that the rendition has no pictures. */
+    public synchronized boolean allow(Shape shape, long size, int durationMs, boolean isSound) {
         if (!shape.isSealed() || !shape.format().isUnframed() || size >= MESSAGE_BYTES) {
             return true;
+        }
+        // Other containers need only a few bytes for a still picture.
+        if (noted == SURE_SIZES && !hasOthers && !lasts(size, durationMs, isSound)) {
+            return false;
         }
         if (ofPackets.size() == SURE_SIZES && !hasOthers) {
             return size > 2 * Containers.PACKET_BYTES && Aes128.mayHoldPackets((int) size);
         }
         return (ofPackets.isEmpty() && !hasOthers) || (size >= LEAST_MEDIA_BYTES && !shape.mayBeText());
+    }
+
+    /** Whether so few bytes of this rendition can play for so long. */
+    private boolean lasts(long size, int durationMs, boolean isSound) {
+        double bytesPerMs = isSound ? Math.min(leastBytesPerMs, SILENCE_BYTES_PER_MS) : leastBytesPerMs;
+        return size * (2L * durationMs < longestMs ? SHORT_SLACK : SLACK) >= bytesPerMs * durationMs;
     }
 }

@@ -2,12 +2,12 @@ package hearthcast.server.ledger;
 
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Ancestry;
-import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
+import hearthcast.core.ledger.UnreconciledRestore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountsFormat {
     static final int MAGIC = 0x48434c41; // HCLA
-    static final int VERSION = 6;
+    static final int VERSION = 7;
+
+    /** That of 0.6.0, which has no clock. It is written until the first tick, so that a replica of 0.6.0 can fetch a snapshot. */
+    private static final int UNDATED_VERSION = 6;
 
     /** That of 0.5.0, which has no {@link Moment}. Earlier ones need a migration. */
     static final int OLDEST_VERSION = 5;
@@ -46,8 +49,12 @@ final class AccountsFormat {
                 throw new IOException("an earlier release wrote these accounts; run `hearthcast migrate`");
             }
             Periods periods = readPeriods(in, version);
-            Doubt doubt = readDoubt(in);
-            preamble = new Preamble(periods, doubt.with(readBasis(in), doubt.limit()), readForks(in));
+            UnreconciledRestore doubt = readDoubt(in);
+            preamble = new Preamble(
+                    periods,
+                    doubt.with(readBasis(in), doubt.limit()),
+                    readForks(in),
+                    version > UNDATED_VERSION ? in.readInt() : 0);
             left = in.readInt();
         }
 
@@ -69,11 +76,14 @@ final class AccountsFormat {
         DataOutputStream out = new DataOutputStream(stream);
         Preamble preamble = view.preamble();
         out.writeInt(MAGIC);
-        out.writeInt(VERSION);
+        out.writeInt(preamble.ticks() > 0 ? VERSION : UNDATED_VERSION);
         writePeriods(preamble.periods(), out);
         writeDoubt(preamble.doubt(), out);
         writeBasis(preamble.doubt().basis(), out);
         writeForks(preamble.forks(), out);
+        if (preamble.ticks() > 0) {
+            out.writeInt(preamble.ticks());
+        }
         out.writeInt(view.size());
         view.forEachChunk(chunk -> {
             byte[] block = chunk.encode();
@@ -115,12 +125,12 @@ final class AccountsFormat {
         out.writeLong(periods.began().operatorMs());
     }
 
-    private static void writeDoubt(Doubt doubt, DataOutputStream out) throws IOException {
-        List<Doubt.Note> notes = doubt.notes();
+    private static void writeDoubt(UnreconciledRestore doubt, DataOutputStream out) throws IOException {
+        List<UnreconciledRestore.Note> notes = doubt.notes();
         BalanceStream.write(doubt.open(), out);
         out.writeByte(doubt.limit().ordinal());
-        BalanceStream.write(notes.stream().map(Doubt.Note::credit).toList(), out);
-        for (Doubt.Note note : notes) {
+        BalanceStream.write(notes.stream().map(UnreconciledRestore.Note::credit).toList(), out);
+        for (UnreconciledRestore.Note note : notes) {
             out.writeLong(note.term());
             out.writeByte(note.depth());
             out.writeInt(note.number());
@@ -129,21 +139,21 @@ final class AccountsFormat {
         }
     }
 
-    static Doubt readDoubt(DataInputStream in) throws IOException {
+    static UnreconciledRestore readDoubt(DataInputStream in) throws IOException {
         List<Earned> open = new ArrayList<>();
         BalanceStream.read(in, (row, _) -> open.add(row));
-        Doubt.Limit limit = Doubt.Limit.values()[in.readByte()];
+        UnreconciledRestore.Limit limit = UnreconciledRestore.Limit.values()[in.readByte()];
         List<Earned> credits = new ArrayList<>();
         BalanceStream.read(in, (row, _) -> credits.add(row));
-        List<Doubt.Note> notes = new ArrayList<>();
+        List<UnreconciledRestore.Note> notes = new ArrayList<>();
         for (Earned credit : credits) {
-            notes.add(new Doubt.Note(
+            notes.add(new UnreconciledRestore.Note(
                     credit, in.readLong(), in.readByte(), in.readInt(), in.readByte(), in.readBoolean()));
         }
-        return new Doubt(open, limit, notes);
+        return new UnreconciledRestore(open, limit, notes);
     }
 
-    private static void writeBasis(Doubt.@Nullable Basis basis, DataOutputStream out) throws IOException {
+    private static void writeBasis(UnreconciledRestore.@Nullable Basis basis, DataOutputStream out) throws IOException {
         out.writeBoolean(basis != null);
         if (basis != null) {
             writeForks(basis.history().forks(), out);
@@ -155,9 +165,9 @@ final class AccountsFormat {
         }
     }
 
-    private static Doubt.@Nullable Basis readBasis(DataInputStream in) throws IOException {
+    private static UnreconciledRestore.@Nullable Basis readBasis(DataInputStream in) throws IOException {
         return in.readBoolean()
-                ? new Doubt.Basis(
+                ? new UnreconciledRestore.Basis(
                         new Ancestry(readForks(in), in.readLong()),
                         readNames(in),
                         in.readBoolean(),

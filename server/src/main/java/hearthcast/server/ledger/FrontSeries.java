@@ -19,6 +19,10 @@ final class FrontSeries {
             case SHED -> counter("ledger_shed", "Batches turned away because too many await commit.");
             case UNCOMMITTED -> counter("ledger_uncommitted", "Batches that were not seen to commit.");
             case KEYS_BEHIND -> counter("ledger_keys_behind", "Batches that this replica cannot judge yet.");
+            case TOO_MANY_STARTS ->
+                counter(
+                        "ledger_too_many_starts",
+                        "Batches that wait because their box has started thousands of times in a week.");
             case RECALLED -> counter("ledger_recalled", "Boxes told their highest term.");
             case SETTLED -> counter("ledger_settled", "Batches answered.");
             case SETTLE_US ->

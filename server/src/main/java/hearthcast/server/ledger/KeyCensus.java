@@ -3,7 +3,7 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.directory.Gap;
+import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.Listing;
 import hearthcast.server.control.ControlServer;
 import hearthcast.server.directory.DirectorySync;
@@ -50,7 +50,7 @@ final class KeyCensus {
 
     private static long lastRestore(Listing listing) {
         return listing.settings().gaps().stream()
-                .mapToLong(Gap::resumedIn)
+                .mapToLong(ControlRestore::resumedIn)
                 .max()
                 .orElse(0);
     }

@@ -79,6 +79,18 @@ final class LedgerGroup {
         return reports;
     }
 
+    /** Whether all three answer, each as a replica that reads this version of log entries. */
+    boolean canAllRead(int version) {
+        try {
+            return replicas.stream()
+                    .allMatch(replica -> probe(replica)
+                            .filter(report -> report.group() == number && report.format() >= version)
+                            .isPresent());
+        } catch (BadInput _) {
+            return false; // as from one that is still starting
+        }
+    }
+
     void snapshot() {
         for (Server replica : replicas) {
             try {

@@ -3,7 +3,7 @@ package hearthcast.server.ledger;
 import hearthcast.client.admin.Metrics;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
-import hearthcast.core.ledger.FrontCounter;
+import hearthcast.core.ledger.Pendulum;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -25,15 +25,13 @@ final class LedgerMetrics {
                 "Bytes in all of this replica's accounts.",
                 () -> accounts.with(Accounts::bytes).doubleValue());
         metrics.gauge(
+                "ledger_clock_seconds",
+                "The clock by which it forgets boxes' starts. It is 0 until all three replicas have been upgraded from 0.6.0.",
+                () -> accounts.with(Accounts::ticks) * (Pendulum.TICK_US / 1e6));
+        metrics.gauge(
                 "ledger_lag_seconds",
                 "How long the oldest receipts taken in have been waiting to commit.",
                 () -> (double) logs.stream().mapToLong(ReplicaLog::lagUs).max().orElse(0) / 1e6);
-    }
-
-    long sentBytes() {
-        return fronts.stream()
-                .mapToLong(front -> front.counters().get(FrontCounter.SENT_BYTES))
-                .sum();
     }
 
     void watch(int number, Front front, ReplicaLog log) {

@@ -88,7 +88,7 @@ final class LedgerRoutes {
 
     private AdminReply report() {
         return AdminReply.json(
-                new ReplicaReport(replica.health(), group, groups.getAsInt(), LedgerEntry.VERSION, 0).toJson());
+                new ReplicaReport(replica.health(), group, groups.getAsInt(), LedgerEntry.TICK_VERSION, 0).toJson());
     }
 
     private AdminReply balance(AdminRequest request) throws IOException {

@@ -5,14 +5,19 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.core.cap.Quota;
+import hearthcast.core.cap.Reserver;
 import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
+import hearthcast.core.ledger.LedgerEntry;
+import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.Env;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
-import hearthcast.server.directory.ReplicaEgress;
+import hearthcast.server.directory.Senders;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -29,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -43,6 +49,11 @@ public final class LedgerServer implements AutoCloseable {
 
     private static final long DUTY_EVERY_MS = 500;
     private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Puts a front under the replica's one quota. */
+    private interface Reserving {
+        Reserver<Front> around(Env host, Function<Env, Front> front);
+    }
 
     private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -107,7 +118,14 @@ public final class LedgerServer implements AutoCloseable {
         listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
         AdminClient client = own(AdminClient.server(cluster));
-        own(ReplicaEgress.start(client, directory::listing, metrics::sentBytes));
+        Quota quota = Senders.quota(admin.metrics());
+        InetSocketAddress own = me.listenAt(me.port());
+        Reserving reserving = (host, front) -> new Reserver<>(
+                host,
+                directory,
+                quota,
+                () -> Senders.ofReplica(directory.listing(), me, own, directory.hearsControl()),
+                front);
         KeyCensus census = new KeyCensus(directory, client);
         ReplicaLog.Relay relay = (leader, entry) -> client.withTimeout(RELAY_TIMEOUT)
                 .send(
@@ -116,29 +134,42 @@ public final class LedgerServer implements AutoCloseable {
                         LedgerRoutes.CLAIMS + "?group=" + group,
                         entry);
         repeat("ledger-keys", census::refresh);
+        BooleanSupplier canAllTick = () -> group < directory.spec().ledgerGroups()
+                && new LedgerGroup(group, directory.spec(), client, Duration.ZERO).canAllRead(LedgerEntry.TICK_VERSION);
+        repeat("ledger-clock", new Timekeeper(replica, accounts, canAllTick));
         int fronts = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_FRONTS);
         for (int number = 0; number < fronts; number++) {
-            startFront(number, me, replica, relay, keys, census::hasEveryKey, metrics);
+            Loop loop = own(new Loop("front-" + number));
+            DatagramSocket socket = own(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port()))));
+            ServerSockets.prepare(socket, "front-" + number, admin.metrics());
+            startFront(number, loop, socket, me, replica, relay, keys, census::hasEveryKey, reserving, metrics);
         }
         admin.ready();
     }
 
     private void startFront(
             int number,
+            Loop loop,
+            DatagramSocket socket,
             Server me,
             Replica replica,
             ReplicaLog.Relay relay,
             Supplier<Keyring> keys,
             BooleanSupplier hasEveryKey,
+            Reserving reserving,
             LedgerMetrics metrics) {
-        Loop loop = own(new Loop("front-" + number));
-        DatagramSocket socket =
-                own(me.answering(DatagramSocket.bindShared(loop, Addresses.of(me.listenAt(me.port())))));
         LoopEnv env = new LoopEnv(loop, socket);
         ReplicaLog log = new ReplicaLog(replica, relay, loop);
-        Front front = new Front(
-                env, me.index() / ClusterSpec.REPLICAS, me.index() % ClusterSpec.REPLICAS, keys, hasEveryKey, log);
-        metrics.watch(number, front, log);
+        Reserver<Front> front = reserving.around(
+                env,
+                limited -> new Front(
+                        limited,
+                        me.index() / ClusterSpec.REPLICAS,
+                        me.index() % ClusterSpec.REPLICAS,
+                        keys,
+                        hasEveryKey,
+                        log));
+        metrics.watch(number, front.core(), log);
         loop.run(() -> {
             env.start(front);
             socket.receive(front::onDatagram);

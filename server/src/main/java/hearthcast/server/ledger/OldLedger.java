@@ -3,12 +3,12 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.core.ledger.Account;
 import hearthcast.core.ledger.Ancestry;
-import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.OldAccounts;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Preamble;
 import hearthcast.core.ledger.Records;
+import hearthcast.core.ledger.UnreconciledRestore;
 import hearthcast.raft.StateMachine;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -65,7 +65,7 @@ public final class OldLedger implements StateMachine {
             throw new IOException("these accounts are current, and are stored as an earlier release's");
         }
         Periods periods = readPeriods(in);
-        Doubt doubt = readDoubt(in);
+        UnreconciledRestore doubt = readDoubt(in);
         accounts = version < FIRST_WITH_FORKS
                 ? new OldAccounts(new Preamble(periods, doubt, List.of()), false)
                 : new OldAccounts(
@@ -110,7 +110,7 @@ public final class OldLedger implements StateMachine {
                 : new Periods(closed, List.of(), false);
     }
 
-    private Doubt readDoubt(DataInputStream in) throws IOException {
+    private UnreconciledRestore readDoubt(DataInputStream in) throws IOException {
         if (version > 2) {
             return AccountsFormat.readDoubt(in);
         }
@@ -118,15 +118,16 @@ public final class OldLedger implements StateMachine {
         if (version == 2) {
             BalanceStream.read(in, (row, _) -> open.add(row));
         }
-        return new Doubt(open, Doubt.Limit.FORGOTTEN, List.of());
+        return new UnreconciledRestore(open, UnreconciledRestore.Limit.FORGOTTEN, List.of());
     }
 
-    private static Doubt.@Nullable Basis readBasis(DataInputStream in) throws IOException {
+    private static UnreconciledRestore.@Nullable Basis readBasis(DataInputStream in) throws IOException {
         if (!in.readBoolean()) {
             return null;
         }
         Ancestry history = new Ancestry(AccountsFormat.readForks(in), in.readLong());
-        return new Doubt.Basis(history, AccountsFormat.readNames(in), in.readBoolean(), in.readBoolean(), 0);
+        return new UnreconciledRestore.Basis(
+                history, AccountsFormat.readNames(in), in.readBoolean(), in.readBoolean(), 0);
     }
 
     private Records readFixed(DataInputStream in, int size) throws IOException {

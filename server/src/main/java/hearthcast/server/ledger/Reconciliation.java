@@ -3,11 +3,11 @@ package hearthcast.server.ledger;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.ledger.Ancestry;
-import hearthcast.core.ledger.Doubt;
 import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Settlement;
+import hearthcast.core.ledger.UnreconciledRestore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -39,8 +39,9 @@ public final class Reconciliation {
      * @param acceptsReplays a receipt that a box sends again may be paid twice
      * @param acceptsLoss credit that cannot be told from what was paid is given up
      */
-    public record Word(List<String> paid, Doubt.Carried carried, boolean acceptsReplays, boolean acceptsLoss) {
-        private static final Word NONE = new Word(List.of(), Doubt.Carried.UNKNOWN, false, false);
+    public record Word(
+            List<String> paid, UnreconciledRestore.Carried carried, boolean acceptsReplays, boolean acceptsLoss) {
+        private static final Word NONE = new Word(List.of(), UnreconciledRestore.Carried.UNKNOWN, false, false);
     }
 
     private final LedgerClient ledger;
@@ -178,11 +179,11 @@ public final class Reconciliation {
             case NOTED -> !said.isEmpty();
             case UNNOTED -> !said.isEmpty() || adopts;
         };
-        if (needsWord && word.carried() == Doubt.Carried.UNKNOWN) {
+        if (needsWord && word.carried() == UnreconciledRestore.Carried.UNKNOWN) {
             throw new BadInput(TWICE_RESTORED);
         }
 
-        Doubt.Basis basis = ours.basis();
+        UnreconciledRestore.Basis basis = ours.basis();
         if (word.acceptsReplays() && !word.acceptsLoss() && (basis.unchecked().isEmpty() || basis.awaitsLeases())) {
             requirePaid(
                     group,
@@ -290,11 +291,11 @@ public final class Reconciliation {
         if (ours.open() > 0) {
             return first.closedNames().subList(0, period).stream().anyMatch(ours::knows);
         }
-        if (word.carried() == Doubt.Carried.UNKNOWN) {
+        if (word.carried() == UnreconciledRestore.Carried.UNKNOWN) {
             throw new BadInput("the release that closed " + name + " did not record whether ledger group " + group
                     + " was there yet: give `hearthcast ledger reconcile` --closed-after-backup yes if it was closed"
                     + " after that group's backup was taken, or no");
         }
-        return word.carried() == Doubt.Carried.PAID;
+        return word.carried() == UnreconciledRestore.Carried.PAID;
     }
 }

@@ -3,7 +3,7 @@ package hearthcast.server.origin;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
@@ -39,25 +39,25 @@ import java.util.stream.Stream;
  * origin may be late to hear that they have changed. It only grows, and travels with every copy and confirmation. A past keeper
  * gets no more indexes, and a retired one cannot answer, so the keepers' {@link Roll} speaks for them.
  */
-final class Fence {
+public final class Fence {
     private static final int RUNS_KEPT = 8;
 
     /** How the refusal of an earlier term ends. */
-    static final String OVERTAKEN = " has been taken over by another publisher";
+    public static final String OVERTAKEN = " has been taken over by another publisher";
 
     /** What the answer says when the term cannot be confirmed. */
-    static final String UNCONFIRMED = " may have been taken over before this origin restarted";
+    public static final String UNCONFIRMED = " may have been taken over before this origin restarted";
 
     /**
      * An origin's word on an edition.
      *
      * @param origins how many there are, by its directory
      * @param newest the last key of each track
-     * @param circle as {@link Keepers#bits}; 0 from an origin of 0.4.0, for which it is all of them
+     * @param circle as {@link Keepers#bits}; 0 if it has not heard of the edition, and then any origin may be in it
      * @param runs see {@link #runs}
      * @param started like {@code retired}, from the {@link Roll} of its last index, if that was of this term
      */
-    record Word(
+    public record Word(
             int term,
             boolean vouches,
             int origins,

@@ -1,7 +1,7 @@
 package hearthcast.server.origin;
 
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.origin.Relister.Relisted;

@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
  * <p>Each kind of call has a room of its own. An upload keeps its room while other origins take its copies, and a copy waits
  * only for a disk, so origins that copy to each other cannot deadlock. Nor does a live channel wait behind a library. Thread-safe.
  */
-final class Intake {
-    static final String BUSY = "it is busy with as many segments as its heap allows";
+public final class Intake {
+    public static final String BUSY = "it is busy with as many segments as its heap allows";
 
     /** The six rooms take three eighths of the heap. */
     private static final int HEAP_PER_ROOM = 16;

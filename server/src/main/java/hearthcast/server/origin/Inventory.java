@@ -3,8 +3,8 @@ package hearthcast.server.origin;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.transfer.Segment;
@@ -26,29 +26,23 @@ import org.jspecify.annotations.Nullable;
  * What a title's signed index says must exist. Repair, health, retirement, purging and a live publisher's end all go by it.
  *
  * @param hasEnded whether the edition's publisher wrote no later index
- * @param listed the keys of its files' segments. A channel that was taken over in a new edition lists some of earlier ones.
+ * @param listed the keys of its files' segments and of its pages. A channel that was taken over in a new edition lists some of earlier ones.
  */
-record Inventory(boolean hasEnded, Set<Long> listed) {
-    static final Inventory NONE = new Inventory(false, Set.of());
+public record Inventory(boolean hasEnded, Set<Long> listed) {
+    public static final Inventory NONE = new Inventory(false, Set.of());
 
     /** An origin's word on a title. It {@code isSure} if no other origin can hold the only copy of a later index. */
     record Report(Inventory inventory, boolean isSure) {}
 
     /** Null unless it is an index that this version reads. */
-    static @Nullable Inventory of(@Nullable Segment signed) {
+    public static @Nullable Inventory of(@Nullable Segment signed) {
         if (signed == null) {
             return null;
         }
         int title = SegmentKey.title(SegmentCodec.key(signed));
         try {
             TitleIndex index = TitleIndex.fromBytes(signed.content());
-            return new Inventory(
-                    index.hasEnded(),
-                    index.files().values().stream()
-                            .flatMap(List::stream)
-                            .filter(piece -> piece.inline() == null)
-                            .map(piece -> piece.key(title))
-                            .collect(Collectors.toSet()));
+            return new Inventory(index.hasEnded(), index.keys(title).boxed().collect(Collectors.toSet()));
         } catch (IOException _) {
             return null;
         }
@@ -99,13 +93,13 @@ record Inventory(boolean hasEnded, Set<Long> listed) {
     }
 
     /** The keys that had left its window, and that its publisher may have deleted. */
-    Predicate<Long> slidOut() {
+    public Predicate<Long> slidOut() {
         Map<Integer, Long> oldest =
                 listed.stream().collect(Collectors.toMap(SegmentKey::rendition, key -> key, Math::min));
         return key -> key < oldest.getOrDefault(SegmentKey.rendition(key), key);
     }
 
-    Set<Integer> editions() {
+    public Set<Integer> editions() {
         return listed.stream().map(SegmentKey::title).collect(Collectors.toSet());
     }
 }

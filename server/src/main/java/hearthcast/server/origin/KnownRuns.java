@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
  * the first claim after this publisher's reached some run that it has met. If each of those has been followed only through clean
  * stops, that claim is on a disk. A clean stop alone would prove nothing, since a copy of a disk can show one too.
  */
-final class KnownRuns {
-    enum Verdict {
+public final class KnownRuns {
+    public enum Verdict {
         UNBROKEN,
         /** So far it is, but some have yet to answer. */
         OPEN,
@@ -30,7 +30,7 @@ final class KnownRuns {
     private long broken;
 
     /** Tells whether any is new to it. */
-    synchronized boolean meet(Map<Integer, List<Long>> runs) {
+    public synchronized boolean meet(Map<Integer, List<Long>> runs) {
         Map<Integer, List<Long>> before = Map.copyOf(known);
         runs.forEach((origin, now) -> {
             List<Long> then = known.get(origin);
@@ -44,7 +44,7 @@ final class KnownRuns {
     }
 
     /** For an upload's query. */
-    synchronized String names() {
+    public synchronized String names() {
         return known.values().stream()
                 .flatMap(runs -> runs.stream().limit(1))
                 .map(Long::toHexString)
@@ -52,21 +52,20 @@ final class KnownRuns {
     }
 
     /** It had not been overtaken by then, so nothing earlier matters. */
-    synchronized void onTaken(Set<Integer> inReach) {
+    public synchronized void onTaken(Set<Integer> inReach) {
         known.keySet().retainAll(inReach);
         witnesses = bits(known.keySet());
         broken = 0;
     }
 
-    /** @param answering those that it has just met, and that know of no later term */
-    synchronized Verdict judge(long circle, Set<Integer> answering) {
+    /** {@code answering} are those that it has just met, and that know of no later term. */
+    public synchronized Verdict judge(long circle, Set<Integer> answering) {
         if ((broken & circle) != 0 || (witnesses & circle & bits(answering)) == 0) {
             return Verdict.BROKEN;
         }
         return (bits(known.keySet()) & circle & ~bits(answering)) == 0 ? Verdict.UNBROKEN : Verdict.OPEN;
     }
 
-    /** An origin of 0.5.0 names no runs. */
     private static boolean follows(List<Long> later, List<Long> earlier) {
         return !earlier.isEmpty() && later.contains(earlier.getFirst());
     }

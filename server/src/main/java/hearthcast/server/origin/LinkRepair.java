@@ -70,12 +70,10 @@ final class LinkRepair implements Chores.Round {
         for (Map.Entry<Server, OriginWatch.Standing> peer : standings.entrySet()) {
             Long relinked = peer.getValue().relinked();
             try {
-                if (relinked != OriginWatch.Standing.NOT_KEPT) {
-                    for (int title : relinked.equals(levelAt.remove(peer.getKey())) ? copied : inPlace()) {
-                        compare(peer.getKey(), title);
-                    }
-                    levelAt.put(peer.getKey(), relinked);
+                for (int title : relinked.equals(levelAt.remove(peer.getKey())) ? copied : inPlace()) {
+                    compare(peer.getKey(), title);
                 }
+                levelAt.put(peer.getKey(), relinked);
             } catch (IOException | BadInput e) {
                 failure = e.getMessage();
             }

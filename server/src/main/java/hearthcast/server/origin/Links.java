@@ -16,14 +16,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Some links of one title, with what it takes to follow them. */
-record Links(int title, Permit permit, List<SourceLink> links) {
+public record Links(int title, Permit permit, List<SourceLink> links) {
     /**
+     * How origins are let in to the source.
+     *
      * @param stamp rises with every change, so that origins agree on whose are the newer
      * @param amends the stamp that a publisher's links gave it, if its headers have been changed since, or 0
      * @param changes the latest of each header that has been changed since, oldest first
      * @param earlier while a title is linked anew, what its older links need, oldest first
      */
-    record Permit(
+    public record Permit(
             SourceAccess access,
             long stamp,
 
@@ -43,7 +45,7 @@ record Links(int title, Permit permit, List<SourceLink> links) {
             }
         }
 
-        Permit(SourceAccess access, long stamp, List<Permit> earlier) {
+        public Permit(SourceAccess access, long stamp, List<Permit> earlier) {
             this(access, stamp, 0, List.of(), earlier);
         }
 
@@ -113,7 +115,7 @@ record Links(int title, Permit permit, List<SourceLink> links) {
                     .toList();
         }
 
-        SourceAccess accessFor(SourceLink link) {
+        public SourceAccess accessFor(SourceLink link) {
             return earlier.stream()
                     .filter(old -> link.stamp() <= old.stamp)
                     .findFirst()
@@ -144,12 +146,12 @@ record Links(int title, Permit permit, List<SourceLink> links) {
     }
 
     /** Enough to tell whether two origins' links of a title differ. */
-    record Summary(Permit permit, long digest) {}
+    public record Summary(Permit permit, long digest) {}
 
     /** New values of headers, for those of these titles that read from the headers' hosts. */
-    record NewHeaders(List<Integer> titles, List<SourceAccess.Header> headers) {}
+    public record NewHeaders(List<Integer> titles, List<SourceAccess.Header> headers) {}
 
-    Links {
+    public Links {
         links = List.copyOf(links);
     }
 

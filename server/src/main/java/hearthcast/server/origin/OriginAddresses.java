@@ -14,17 +14,17 @@ import java.util.stream.Stream;
  * origin, unless only the directory's answers. Another host may also be one that the origin has left, so it is used only while the
  * directory's address leads nowhere.
  */
-final class OriginAddresses {
+public final class OriginAddresses {
     private final Map<Server, Server> detours = new HashMap<>();
     private List<Server> listed;
     private boolean isFromFile = true;
 
-    OriginAddresses(List<Server> inFile) {
+    public OriginAddresses(List<Server> inFile) {
         listed = inFile;
     }
 
     /** Returns whether it has found detours, so that probes must tell which addresses to use. */
-    synchronized boolean follow(List<Server> inDirectory) {
+    public synchronized boolean follow(List<Server> inDirectory) {
         boolean wasFromFile = isFromFile;
         for (Server origin : wasFromFile ? inDirectory : List.<Server>of()) {
             listed.stream()

@@ -8,6 +8,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
 import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Resources;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -16,10 +17,10 @@ import hearthcast.core.origin.DatagramCosts;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import hearthcast.daemon.LoopWatch;
+import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.server.directory.DirectorySync;
-import hearthcast.server.directory.Dues;
 import hearthcast.server.directory.OriginShare;
 import hearthcast.server.directory.Seat;
 import hearthcast.server.scheduler.Hosted;
@@ -28,12 +29,14 @@ import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Verifier;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.Endpoint;
+import hearthcast.transport.net.KernelClock;
 import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.Pacer;
 import hearthcast.transport.net.Uploaders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -85,6 +88,7 @@ public final class OriginProcess implements AutoCloseable {
     private final OriginStore store;
     private final Loop loop;
     private final Pacer pacer;
+    private final Reservations reservations;
     private final SharedOrigin origin;
     private final Uploaders uploaders;
     private final HotStretches hot;
@@ -101,8 +105,6 @@ public final class OriginProcess implements AutoCloseable {
 
     private volatile @Nullable OriginRoutes routes;
     private volatile boolean lending;
-    private final Dues dues = new Dues();
-    private volatile long placementBytesPerS;
     private volatile long ableBytesPerS = Long.MAX_VALUE;
     private volatile Set<Title> liveTitles = Set.of();
 
@@ -130,7 +132,7 @@ public final class OriginProcess implements AutoCloseable {
         disk = store.disk();
         OriginWatch watch = resources.add(new OriginWatch(AdminClient.server(cluster), me, () -> othersThan(me)));
         OtherOrigins peers = new OtherOrigins(watch);
-        own = new OwnChannels(me, () -> directory.spec().origins(), watch);
+        own = new OwnChannels(me, () -> directory.spec().origins());
         channels.serve(admin, own, peers, () -> directory.listing().titles());
         LinkRepair links = new LinkRepair(store, directory::listing, peers);
         repair = new Repair(
@@ -141,9 +143,14 @@ public final class OriginProcess implements AutoCloseable {
         janitor = new Janitor(store, cache);
 
         Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
-        me.answering(endpoint.socket());
-        EgressLimiter limiter = new EgressLimiter(share(), this::share, Loop.nowUs());
+        ServerSockets.prepare(endpoint.socket(), "origin", admin.metrics());
+        EgressLimiter limiter = new EgressLimiter(0, this::share, Loop.nowUs());
         pacer = new Pacer(loop, limiter, hooks.beforeEgress());
+        reservations = new Reservations(
+                KernelClock::sinceBootUs,
+                new SecureRandom().nextLong(),
+                new LeasedShare(leased, directory, content -> pacer.setCap(content / shrink)));
+        leased.answerFor(reservations);
         origin = loop.call(() -> {
             SharedOrigin shared = Hosted.start(
                     loop,
@@ -154,6 +161,7 @@ public final class OriginProcess implements AutoCloseable {
                             directory,
                             directory,
                             limiter,
+                            reservations,
                             new DatagramCosts(limiter, pacer::onDatagram, shrink, env.nowUs()))));
             shared.with(core -> core.lend(false));
             return shared;
@@ -183,7 +191,6 @@ public final class OriginProcess implements AutoCloseable {
         chores.repeat("look for frozen channels", this::checkChannels);
         admin.health("chores", chores::problem);
         report(admin);
-        dues.serve(admin);
         TitleFaults.serve(admin, repair, sources);
         routes = new OriginRoutes(
                 store, directory, peers, repair, partials, own, channels, () -> share() == 0, this::onStored);
@@ -299,13 +306,7 @@ public final class OriginProcess implements AutoCloseable {
     /** Waits for the new cap to take effect, since control may raise another origin's share once this returns. */
     private void followCap() {
         // Under the core's lock as well as the pacer's, since the core reads the limiter's rate.
-        origin.with(core -> {
-            long share = share();
-            long room = core.lessPlacement(share, 0, shrink) - core.lessPlacement(share, share * shrink, shrink);
-            long left = core.lessPlacement(share, dues.bytesPerS(room * shrink, Loop.nowUs()), shrink);
-            placementBytesPerS = share - left;
-            pacer.setCap(left);
-        });
+        origin.with(_ -> reservations.follow());
     }
 
     /**
@@ -375,7 +376,7 @@ public final class OriginProcess implements AutoCloseable {
         metrics.gauge(
                 "origin_placement_bytes_per_second",
                 "What it leaves of its share for placement, enrolment and receipts.",
-                () -> (double) placementBytesPerS);
+                () -> (double) reservations.withheldBytesPerS() / shrink);
         metrics.counter("origin_egress_bytes", "Bytes sent, with headers, manifests and datagrams.", pacer::paidBytes);
         metrics.gauge(
                 "origin_able_bytes_per_second",

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
@@ -42,27 +42,27 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What publishers and other origins may ask of an origin. */
-final class OriginRoutes {
-    static final String SEGMENTS = "/origin/segments";
-    static final String SLICE = "/origin/slice";
+public final class OriginRoutes {
+    public static final String SEGMENTS = "/origin/segments";
+    public static final String SLICE = "/origin/slice";
     static final String HANDED = "/origin/handed";
     static final String TITLE = "/origin/title";
     static final String MANIFESTS = "/origin/manifests";
-    static final String HASHES = "/origin/hashes";
-    static final String RESUMED = "/origin/resumed";
+    public static final String HASHES = "/origin/hashes";
+    public static final String RESUMED = "/origin/resumed";
     static final String STANDING = "/origin/standing";
-    static final String NEWEST = "/origin/newest";
-    static final String TERM = "/origin/term";
-    static final String STOCK = "/origin/stock";
+    public static final String NEWEST = "/origin/newest";
+    public static final String TERM = "/origin/term";
+    public static final String STOCK = "/origin/stock";
     static final String INVENTORY = "/origin/inventory";
-    static final String REPLACED = "/origin/replaced";
-    static final String COPIES = "/origin/copies";
-    static final String LINKS = "/origin/links";
-    static final String HEADERS = "/origin/headers";
-    static final String LINK_COPIES = "/origin/link-copies";
-    static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
+    public static final String REPLACED = "/origin/replaced";
+    public static final String COPIES = "/origin/copies";
+    public static final String LINKS = "/origin/links";
+    public static final String HEADERS = "/origin/headers";
+    public static final String LINK_COPIES = "/origin/link-copies";
+    public static final int MAX_UPLOAD_BYTES = Manifest.MAX_SEGMENT_BYTES + Manifest.BYTES;
 
-    static final int HASH_BYTES = 32;
+    public static final int HASH_BYTES = 32;
 
     /** A page of manifests takes 5 MB. */
     private static final int MANIFESTS_PER_PAGE = 8_192;
@@ -76,8 +76,8 @@ final class OriginRoutes {
     private static final Duration PATIENCE = Duration.ofSeconds(12);
 
     /** The manifests of segments that these earlier drafts may hold already. */
-    record Resumed(List<Integer> drafts, List<byte[]> manifests) {
-        Resumed {
+    public record Resumed(List<Integer> drafts, List<byte[]> manifests) {
+        public Resumed {
             drafts = List.copyOf(drafts);
             manifests = List.copyOf(manifests);
         }

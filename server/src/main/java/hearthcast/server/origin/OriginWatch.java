@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A few origins are each probed twice a second. Of many, only those in doubt are, and the rest take turns.
  */
-final class OriginWatch implements AutoCloseable {
+public final class OriginWatch implements AutoCloseable {
     private static final Duration PROBE_EVERY = Duration.ofMillis(500);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration LOOK_EVERY = Duration.ofMillis(50);
@@ -50,7 +50,7 @@ final class OriginWatch implements AutoCloseable {
     private static final Duration DOUBT_AFTER = Duration.ofMillis(250);
 
     /** A disk is to blame only if another's is so many times quicker. Under load, all are slow. */
-    static final int QUICKER = 4;
+    public static final int QUICKER = 4;
 
     /** Under the 30 s that a listener gives a request to arrive. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
@@ -63,13 +63,13 @@ final class OriginWatch implements AutoCloseable {
      * @param relinked changes whenever its links or headers change and some other origin's may not have
      * @param stuck whether its disk has stopped answering
      * @param writeMs see {@link DiskWatch#writeMs}
-     * @param readsThrough whether it serves live editions that it does not keep
+     * @param readsThrough always true, or origins and publishers of 0.6.0 would have every origin keep every channel
      * @param frozen the ids of those that it keeps and that stand still
      * @param incomplete the ids of those that it keeps and lacks some of
      * @param idle whether it has no share of the cap, as when it is cut off from the other servers
      * @param runs see {@link Fence#runs}
      */
-    record Standing(
+    public record Standing(
             long lacking,
             long unshared,
             long relinked,
@@ -81,11 +81,8 @@ final class OriginWatch implements AutoCloseable {
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> runs) {
         Standing(long lacking, long unshared, long relinked, boolean stuck, long writeMs) {
-            this(lacking, unshared, relinked, stuck, writeMs, false, List.of(), List.of(), false, List.of());
+            this(lacking, unshared, relinked, stuck, writeMs, true, List.of(), List.of(), false, List.of());
         }
-
-        /** What an origin of an earlier version has for {@code relinked}. */
-        static final long NOT_KEPT = 0;
     }
 
     /** The first and last of an origin's unbroken run of like probes. */
@@ -119,7 +116,7 @@ final class OriginWatch implements AutoCloseable {
         this(http, "?for=" + me.index(), _ -> origins.get(), origins, callTimeout);
     }
 
-    OriginWatch(AdminClient http, OriginAddresses addresses) {
+    public OriginWatch(AdminClient http, OriginAddresses addresses) {
         this(http, "", watch -> addresses.now(watch::wasNeverHeard), addresses::candidates, CALL_TIMEOUT);
     }
 
@@ -137,30 +134,26 @@ final class OriginWatch implements AutoCloseable {
         prober = Thread.ofVirtual().name("origin-watch").start(this::keepProbing);
     }
 
-    List<Server> all() {
+    public List<Server> all() {
         return origins.apply(this);
     }
 
     /** Those that answered their last probe, or have had none yet. */
-    List<Server> reachable() {
+    public List<Server> reachable() {
         return all().stream().filter(origin -> !isSilent(origin)).toList();
     }
 
-    /** These are needed, so any that was unwell or of an earlier version is probed in the next round. */
-    void need(List<Server> needed) {
+    /** These are needed, so any that was unwell is probed in the next round. */
+    public void need(List<Server> needed) {
         for (Server origin : needed) {
             Standing last = standings.get(origin);
-            if (last == null || last.stuck || !last.readsThrough || last.writeMs > DOUBT_AFTER.toMillis()) {
+            if (last == null || last.stuck || last.writeMs > DOUBT_AFTER.toMillis()) {
                 doubted.add(origin);
             }
         }
     }
 
-    boolean allReadThrough() {
-        return standings.values().stream().allMatch(Standing::readsThrough);
-    }
-
-    boolean isSilent(Server origin) {
+    public boolean isSilent(Server origin) {
         return silentIn.containsKey(origin);
     }
 
@@ -169,7 +162,7 @@ final class OriginWatch implements AutoCloseable {
     }
 
     /** Whether it was silent while another answered, which a full or broken line of the caller's does not explain. */
-    boolean isDown(Server origin) {
+    public boolean isDown(Server origin) {
         Rounds silent = silentIn.get(origin);
         return silent != null
                 && answeredIn.values().stream()
@@ -177,7 +170,7 @@ final class OriginWatch implements AutoCloseable {
     }
 
     /** Whether it says that its disk has stopped answering, while another's is well. */
-    boolean isStuck(Server origin) {
+    public boolean isStuck(Server origin) {
         Standing own = standings.get(origin);
         return own != null
                 && own.stuck()
@@ -187,38 +180,37 @@ final class OriginWatch implements AutoCloseable {
     }
 
     /** Whether it could serve no viewer, at its last probe. */
-    boolean isIdle(Server origin) {
+    public boolean isIdle(Server origin) {
         Standing standing = standings.get(origin);
         return standing != null && standing.idle();
     }
 
     /** How long its disk took for a write, at its last probe. Zero if that is not known. */
-    long writeMs(Server origin) {
+    public long writeMs(Server origin) {
         Standing standing = standings.get(origin);
         return standing == null ? 0 : standing.writeMs();
     }
 
     /** Null unless it answered its last probe. */
-    @Nullable
-    Standing standing(Server origin) {
+    public @Nullable Standing standing(Server origin) {
         return standings.get(origin);
     }
 
     /** Of those that answered their last probe. */
-    Map<Server, Standing> standings() {
+    public Map<Server, Standing> standings() {
         Map<Server, Standing> inUse = new HashMap<>(standings);
         inUse.keySet().retainAll(all());
         return inUse;
     }
 
-    void awaitFirstProbes() throws InterruptedIOException {
+    public void awaitFirstProbes() throws InterruptedIOException {
         while (prober.isAlive() && !standings.keySet().containsAll(reachable())) {
             Pause.of(LOOK_EVERY);
         }
     }
 
     /** Asks them now, and returns with the first answer. */
-    boolean anyAnswers(List<Server> asked) throws InterruptedIOException {
+    public boolean anyAnswers(List<Server> asked) throws InterruptedIOException {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             threads.invokeAny(asked.stream()
                     .<Callable<Standing>>map(origin -> () -> ask(origin))
@@ -241,7 +233,8 @@ final class OriginWatch implements AutoCloseable {
         return call(origin, method, path, body, () -> isSilent(origin));
     }
 
-    byte[] call(Server origin, String method, String path, byte[] body, BooleanSupplier giveUp) throws IOException {
+    public byte[] call(Server origin, String method, String path, byte[] body, BooleanSupplier giveUp)
+            throws IOException {
         return call(origin, () -> http.withTimeout(callTimeout).send(origin, method, path, body), giveUp);
     }
 
@@ -277,7 +270,7 @@ final class OriginWatch implements AutoCloseable {
     }
 
     /** The task's result, or its failure as it was thrown. */
-    static <T> T await(Future<T> task, BooleanSupplier giveUp) throws IOException {
+    public static <T> T await(Future<T> task, BooleanSupplier giveUp) throws IOException {
         while (true) {
             try {
                 return task.get(LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS);
@@ -298,7 +291,7 @@ final class OriginWatch implements AutoCloseable {
         }
     }
 
-    static boolean endsWithin(Future<?> task, Duration limit) throws InterruptedIOException {
+    public static boolean endsWithin(Future<?> task, Duration limit) throws InterruptedIOException {
         try {
             task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException | ExecutionException _) {

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What an origin asks of the other origins. Thread-safe; every call blocks. */
-final class OtherOrigins {
+public final class OtherOrigins {
     private static final Logger LOG = LoggerFactory.getLogger(OtherOrigins.class);
 
     /** A peer that held an upload up gets none for this long, and fetches what it missed by itself. */
@@ -150,7 +150,7 @@ final class OtherOrigins {
         return stock(watch, peer, title, filter);
     }
 
-    static List<Long> stock(OriginWatch watch, Server peer, int title, String filter) throws IOException {
+    public static List<Long> stock(OriginWatch watch, Server peer, int title, String filter) throws IOException {
         byte[] json = watch.call(peer, "GET", OriginRoutes.STOCK + "?title=" + title + filter, new byte[0]);
         return Arrays.stream(Json.MAPPER.readValue(json, long[].class)).boxed().toList();
     }
@@ -176,7 +176,7 @@ final class OtherOrigins {
         return Json.MAPPER.readValue(json, Links.Summary.class);
     }
 
-    static List<Segment> copies(OriginWatch watch, Server origin, List<Long> keys) throws IOException {
+    public static List<Segment> copies(OriginWatch watch, Server origin, List<Long> keys) throws IOException {
         return copies(watch, origin, OriginRoutes.COPIES, keys);
     }
 

@@ -28,16 +28,13 @@ final class OwnChannels {
 
     private final Server me;
     private final Supplier<List<Server>> origins;
-    private final OriginWatch watch;
     private volatile Ranked ranked = new Ranked(List.of());
 
-    OwnChannels(Server me, Supplier<List<Server>> origins, OriginWatch watch) {
+    OwnChannels(Server me, Supplier<List<Server>> origins) {
         this.me = me;
         this.origins = origins;
-        this.watch = watch;
     }
 
-    /** An origin of 0.4.0 serves only the live segments that it is sent, so while one runs, all keep everything. */
     List<Server> keepers(int title) {
         List<Server> all = origins.get();
         Ranked known = ranked;
@@ -45,7 +42,7 @@ final class OwnChannels {
             known = new Ranked(all);
             ranked = known;
         }
-        return watch.allReadThrough() ? known.keepers.get(title) : all;
+        return known.keepers.get(title);
     }
 
     boolean keeps(int title) {

@@ -1,6 +1,6 @@
 package hearthcast.server.origin;
 
-import hearthcast.client.hls.TitleIndex;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 

@@ -25,7 +25,7 @@ public record SourceLink(byte[] manifest, Location location, long stamp) {
         return Objects.requireNonNull(Manifest.parse(manifest));
     }
 
-    long key() {
+    public long key() {
         return claim().segment();
     }
 }

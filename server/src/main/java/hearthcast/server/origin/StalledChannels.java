@@ -4,8 +4,8 @@ import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
@@ -38,6 +38,10 @@ public final class StalledChannels {
 
     private static final long LEAST_PATIENCE_MS = 8_000;
 
+    /** Nothing shows that there was more, if every copy of it is lost. So no event without an end is taken for whole. */
+    private static final String UNFINISHED =
+            "unfinished: with neither an end nor a publisher, origins cannot tell whether they have all of it";
+
     /**
      * A channel that stands still.
      *
@@ -52,8 +56,8 @@ public final class StalledChannels {
                         .formatted(name, stillMs / 1000);
             }
             return kbps == 0
-                    ? "%s is frozen: nothing has been published for %d s. Its publisher or encoder has stopped, or cannot reach the origins."
-                            .formatted(name, stillMs / 1000)
+                    ? "%s is frozen: nothing has been published for %d s. Its publisher or encoder has stopped, or cannot reach the origins. It is %s."
+                            .formatted(name, stillMs / 1000, UNFINISHED)
                     : "%s is frozen at %,d kbps: that rung has had no segment for %d s. Its publisher's log says why."
                             .formatted(name, kbps, stillMs / 1000);
         }
@@ -103,6 +107,10 @@ public final class StalledChannels {
     void serve(AdminServer admin, OwnChannels own, OtherOrigins peers, Supplier<List<Title>> current) {
         admin.route("GET", ROUTE, Access.ADMIN, _ -> AdminReply.json(frozen));
         admin.route("GET", BusyTitles.ENDED_PATH, Access.SERVER, _ -> AdminReply.json(endedIds()));
+        admin.doubts(() -> frozen.stream()
+                .filter(channel -> channel.kbps == 0)
+                .map(channel -> "'" + channel.name + "' is " + UNFINISHED)
+                .toList());
         admin.metrics().gauge("origin_frozen_channels", "Live titles that get no new segments.", () -> {
             Map<Server, List<Integer>> ids = new HashMap<>();
             peers.standings().forEach((peer, standing) -> ids.put(peer, standing.frozen()));

@@ -48,13 +48,28 @@ public final class SchedulerProcess implements AutoCloseable {
             return explain(shard -> shard.explainBox(box));
         });
         admin.route("GET", BusyTitles.PATH, Access.SERVER, _ -> playedTitles());
+        ForgottenGrants forgotten = new ForgottenGrants(System::nanoTime);
+        admin.metrics()
+                .gauge(
+                        ForgottenGrants.SECONDS_LEFT,
+                        "Until grants from before its start have run out.",
+                        forgotten::secondsLeft);
         DirectorySync directory =
                 resources.add(DirectorySync.start(cluster, me, dataDir, admin, wiring::beforeDirectoryEgress));
         directory.awaitChecked();
+        if (directory.hearsControl()) {
+            forgotten.onStart(directory.listing());
+        }
         playedFromCaches = directory::playedFromCaches;
         int region = cluster.spec().regionIndex(me.region());
+        IspSeries isps = new IspSeries(admin.metrics());
+        admin.metrics()
+                .gauge(
+                        IspSeries.PREFIXES,
+                        "Rows in its table of ISPs.",
+                        () -> directory.isps().size());
         for (int local = 0; local < cluster.spec().regions().get(region).shardsPerScheduler(); local++) {
-            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring)));
+            shards.add(resources.add(new ShardHost(me, region, local, directory, admin, wiring, isps)));
         }
         directory.onChange(() -> shards.forEach(ShardHost::followDirectory));
         admin.metrics().gauge("scheduler_drained", "1 while drained.", () -> directory.isDrained() ? 1 : 0);

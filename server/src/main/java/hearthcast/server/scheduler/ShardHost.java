@@ -2,11 +2,15 @@ package hearthcast.server.scheduler;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.RoutedSocket;
+import hearthcast.core.cap.Quota;
+import hearthcast.core.cap.Reserver;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.daemon.LoopWatch;
+import hearthcast.daemon.ServerSockets;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Tuning;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.Senders;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -19,6 +23,9 @@ final class ShardHost implements AutoCloseable {
     /** A busy shard reads in batches, since a wake-up costs more than a decision. An answer waits at most this long. */
     private static final int READ_EVERY_US = 2_000;
 
+    /** Far more often than boxes beat, or metrics are scraped. */
+    private static final long COUNT_ISPS_EVERY_US = 1_000_000;
+
     private final Loop loop;
     private final DatagramSocket socket;
     private final int region;
@@ -26,11 +33,20 @@ final class ShardHost implements AutoCloseable {
     private final DirectorySync directory;
     private final AdminServer admin;
     private final Wiring wiring;
+    private final IspSeries isps;
 
     private @Nullable Shard shard;
     private volatile int index = -1;
 
-    ShardHost(Server me, int region, int local, DirectorySync directory, AdminServer admin, Wiring wiring) {
+    ShardHost(
+            Server me,
+            int region,
+            int local,
+            DirectorySync directory,
+            AdminServer admin,
+            Wiring wiring,
+            IspSeries isps) {
+        this.isps = isps;
         this.region = region;
         this.local = local;
         this.directory = directory;
@@ -38,7 +54,10 @@ final class ShardHost implements AutoCloseable {
         this.wiring = wiring;
         loop = new Loop("shard-" + local);
         try {
-            socket = me.answering(DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local))));
+            socket = ServerSockets.prepare(
+                    DatagramSocket.bind(loop, Addresses.of(me.listenAt(me.port() + local))),
+                    "shard-" + local,
+                    admin.metrics());
         } catch (RuntimeException e) {
             loop.close();
             throw e;
@@ -79,20 +98,34 @@ final class ShardHost implements AutoCloseable {
         loop.after(RecentCounts.STEP_US, () -> step(recent));
     }
 
+    private void countIsps(Shard running) {
+        isps.add(running.pollIspBytes());
+        loop.after(COUNT_ISPS_EVERY_US, () -> countIsps(running));
+    }
+
     private void moveTo(int place) {
         if (shard != null) {
             shard.moveTo(place);
         } else {
+            Quota quota = Senders.quota(admin.metrics(), "shard", Integer.toString(local));
             shard = Hosted.start(
-                    loop,
-                    new RoutedSocket(socket, directory),
-                    wiring,
-                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT));
+                            loop,
+                            new RoutedSocket(socket, directory),
+                            wiring,
+                            host -> new Reserver<>(
+                                    host,
+                                    directory,
+                                    quota,
+                                    () -> directory.standing(local),
+                                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT)))
+                    .core();
+            shard.passWordsTo(directory.voices());
             socket.dedicate(READ_EVERY_US);
             admin.metrics().counters(shard.counters(), ShardSeries::of, "shard", Integer.toString(local));
             RecentCounts recent = new RecentCounts(shard.counters());
             recent.reportTo(admin.metrics(), Integer.toString(local));
             step(recent);
+            countIsps(shard);
         }
     }
 }

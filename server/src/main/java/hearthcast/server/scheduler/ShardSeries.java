@@ -73,6 +73,12 @@ final class ShardSeries {
             case NOW_RELAYS -> gauge("scheduler_relays", "Relays, counting a box once for each channel.");
             case NOW_CENTRAL_BYTES_PER_S ->
                 gauge("scheduler_central_bytes_per_second", "This shard's share of the cap.");
+            case NOW_OLD_HOMES ->
+                gauge(ParityGate.OLD_HOMES, "1 for a week after a home before 0.7.0 was heard, which holds up parity.");
+            case NOW_SLIVERS_ABOVE_KBPS ->
+                gauge(
+                        ParityGate.SLIVERS_ABOVE_KBPS,
+                        "Faster titles go into slivers where their copies are few. 0 with too few boxes.");
             case NOW_SHORTAGE -> gauge("scheduler_shortage", "1 while most asks find no box.");
             case INTRODUCTIONS_OPEN -> introductions(Router.OPEN);
             case INTRODUCTIONS_RESTRICTED -> introductions(Router.RESTRICTED);

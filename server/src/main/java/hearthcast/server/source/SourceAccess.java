@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpRequest;

@@ -1,6 +1,6 @@
 package hearthcast.server.source;
 
-import hearthcast.client.hls.Uris;
+import hearthcast.client.index.Uris;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 import { $, Chart, el, mbps, number, percent, stat } from "./page.js";
 import {
-  BUDGET_MS, MOST_LOWERED, capUsed, capWords, connections, decisionMs, follow, lagMs, loweredShare, played, refusals,
+  BUDGET_MS, MOST_LOWERED, capUsed, capWords, connections, decisionMs, egress, follow, lagMs, loweredShare, played, refusals,
   refusedShare, shareFrom, strains, supply,
 } from "./verdict.js";
 
@@ -51,7 +51,9 @@ function decisionTile(region, isSlow) {
 
 function drawTiles(all, f, region) {
   const strained = strains(all, f);
-  const cap = all.origin_cap_bytes_per_second === undefined ? "no origin answers" : `of ${capWords(all)}`;
+  const cap = all.origin_cap_bytes_per_second === undefined ? "no origin answers"
+    : all.cap_just_lowered > 0 ? `just lowered to ${capWords(all)}`
+    : `of ${capWords(all)}${strained.cap && capUsed(all) <= 0.9 ? "; origins have no more" : ""}`;
   const lending = f.scheduler_boxes === undefined ? "no scheduler answers"
     : f.scheduler_uploads_off > 0 ? "with uploads off" : `with ${number(f.scheduler_boxes)} boxes lending`;
   const rest = ["central", "fallback"].filter((source) => played(f, source) > 0)
@@ -71,14 +73,17 @@ function drawSavings(all, f) {
   const bytes = (source) => f[`total_scheduler_played_bytes.${source}`];
   const size = (amount) => (amount >= 1e9 ? number(amount / 1e9, " GB") : number(amount / 1e6, " MB"));
   const share = (source) => `${percent(bytes(source) / (bytes("peer") + bytes("central") + bytes("fallback")))} of the three`;
+  const unconfirmed = (source) => f[`total_scheduler_played_bytes_unconfirmed.${source}`];
+  const from = (label, source, note = share(source)) => tile(label, size(bytes(source)),
+    unconfirmed(source) > 0 ? `${note}; up to ${size(bytes(source) + unconfirmed(source))} with unconfirmed reports` : note);
   const handovers = f.total_scheduler_fallback_handovers;
   $("#savings").replaceChildren(
-    tile("From peers", size(bytes("peer")), share("peer")),
-    tile("From central", size(bytes("central")), share("central")),
-    tile("From the fallback", size(bytes("fallback")),
+    from("From peers", "peer"),
+    from("From central", "central"),
+    from("From the fallback", "fallback",
       handovers > 0 ? `and whatever followed ${number(handovers)} manifests sent there` : share("fallback")),
-    tile("All that servers sent", size(all.total_origin_egress_bytes + (all.total_directory_egress_bytes ?? 0)),
-      "with filling caches and the directory, since they started"));
+    tile("All that servers sent", size(all.total_origin_egress_bytes + (all.total_directory_egress_bytes ?? 0) + (all.total_reserved_egress_bytes ?? 0)),
+      "with filling caches, placement and the directory, since they started"));
 }
 
 /** Schedulers hear of a good connection late, or never. Until they do, the sampled homes' own counts stand in. */
@@ -136,7 +141,7 @@ function drawCharts(region) {
     line("no source", "bad", local, (f) => f.scheduler_asks_unmet_last_resort),
     line("over a home's limit", "cache", local, (f) => f.scheduler_asks_over_limit)]);
   draw("cap", [
-    line("sent", "central", whole, (f) => mbps(f.origin_egress_bytes + (f.directory_egress_bytes ?? 0))),
+    line("sent", "central", whole, (f) => mbps(egress(f))),
     line("cap", "bad", whole, (f) => mbps(f.cap_bytes_per_second), true)]);
   draw("ledger", [
     line("oldest uncommitted", "cache", whole, lagMs),

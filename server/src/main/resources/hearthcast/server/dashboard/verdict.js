@@ -38,7 +38,12 @@ export const played = (f, source) => f[`${total(f, "viewer_bytes") > 0 ? "viewer
 /** Of what had to come from outside the home. */
 export const shareFrom = (f, source) => played(f, source) / (played(f, "peer") + played(f, "central") + played(f, "fallback"));
 
-export const capUsed = (all) =>
+/** All that servers send homes, in bytes a second. It is not known just after the cap has been lowered. */
+export const egress = (all) => all.origin_egress_bytes + (all.directory_egress_bytes ?? 0) + (all.reserved_egress_bytes ?? 0);
+export const capUsed = (all) => (all.cap_bytes_per_second > 0 ? egress(all) / all.cap_bytes_per_second : NaN);
+
+/** Origins can be full below the cap, since parts of it are kept for other servers, and for origins that are down. */
+const originsLoad = (all) =>
   all.origin_cap_bytes_per_second === 0 ? 1 : (all.origin_egress_bytes + (all.origin_placement_bytes_per_second ?? 0)) / all.origin_cap_bytes_per_second;
 export const capWords = (all) => `${number(mbps(all.cap_bytes_per_second))} Mbps`;
 
@@ -52,7 +57,7 @@ export const decisionMs = (f, percentile) => 1e3 * f[`viewer_decision_seconds.${
 
 /** What makes a tile amber, and so the header. */
 export const strains = (all, f) => ({
-  cap: capUsed(all) > 0.9,
+  cap: originsLoad(all) > 0.9,
   // Under a hundred asks in its 10 s, a p99 is one answer's time, and a process's first is always slow.
   decision: decisionMs(f, "p99") > (f.scheduler_asks_first >= 10 ? 1 : 10) * BUDGET_MS,
   ledger: lagMs(all) > 1e3,
@@ -115,8 +120,10 @@ function alarms(view, { all, regions }) {
   const raised = (...rows) => rows.filter(([when]) => when).map(([, ...alarm]) => alarm);
   return {
     felt: raised(
+      ...view.complaints.filter(({ isOfViewers }) => !isOfViewers).map(({ sentence }) => [true, "bad", sentence]),
       [refused > 0.999 && !isOver, "bad", `Every sampled request is refused${why}`],
       [refused > 0 && refused <= 0.999 && !isOver, "bad", `${percent(refused)} of sampled requests are refused${why}`],
+      ...view.complaints.filter(({ isOfViewers }) => isOfViewers && !(refused > 0 && !isOver)).map(({ sentence }) => [true, "bad", sentence]),
       [unscheduled, "bad", `Viewers in ${unscheduled} ${isFallingBack ? "are sent to the fallback" : "cannot start"}: no scheduler answers`],
       [all.origin_frozen_channels > 0, "bad", "A live stream has stopped; the status command names it"],
       [noOrigin && all.scheduler_boxes === 0, "bad", "Viewers have no source: no box and no origin"],

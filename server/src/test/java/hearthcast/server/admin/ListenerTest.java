@@ -2,15 +2,19 @@ package hearthcast.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.Semaphore;
@@ -42,6 +46,19 @@ class ListenerTest {
                 }
                 reset.release();
             }
+        }
+    }
+
+    @Test
+    void allOfIpv4IsNoneOfIpv6ButAllOfIpv6IsBoth() throws IOException {
+        InetAddress ipv6 = InetAddress.ofLiteral("::1");
+        assumeTrue(NetworkInterface.getByInetAddress(ipv6) != null, "this machine has no IPv6");
+        try (Listener narrow = Listener.plain(new InetSocketAddress("0.0.0.0", 0));
+                Listener wide = Listener.plain(new InetSocketAddress("::", 0))) {
+            new Socket(LOOPBACK, narrow.port()).close();
+            new Socket(LOOPBACK, wide.port()).close();
+            new Socket(ipv6, wide.port()).close();
+            assertThatThrownBy(() -> new Socket(ipv6, narrow.port()).close()).isInstanceOf(ConnectException.class);
         }
     }
 

@@ -40,8 +40,11 @@ class AddressesTest {
     @Test
     void homesLearnBothAddressesOfEachServerAndReachThemOnEither() throws Exception {
         assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "this machine has no IPv6");
-        ClusterSpec spec =
-                withHosts("\"[::1]\"", "\"LocalHost\"", "\"::1\"", "[\"127.0.0.2\", \"::1\"]\nbind = \"0.0.0.0\"");
+        ClusterSpec spec = withHosts(
+                "\"[::1]\"\nbind = \"0.0.0.0\"",
+                "\"LocalHost\"",
+                "\"::1\"",
+                "[\"127.0.0.2\", \"::1\"]\nbind = \"0.0.0.0\"");
         Server scheduler = spec.regions().getFirst().schedulers().getFirst();
         try (Resources running = new Resources()) {
             TestCluster cluster = running.add(new TestCluster(temp.resolve("cluster"), spec));

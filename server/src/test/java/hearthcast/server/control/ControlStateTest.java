@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -77,6 +78,16 @@ class ControlStateTest {
     }
 
     @Test
+    void ofTwoEditionsThatExpectAFreeNameOnlyTheFirstIsListed() {
+        Command first = new Command.Publish(title(begin("tv", ""), "tv"), Optional.of(Predecessor.NONE));
+        Command second = new Command.Publish(title(begin("tv", ""), "tv"), Optional.of(Predecessor.NONE));
+
+        assertThat(run(first).refusal()).isEmpty();
+        assertThat(run(second).refusal()).endsWith(Predecessor.CHANGED);
+        assertThat(run(first).refusal()).as("its answer may have been lost").isEmpty();
+    }
+
+    @Test
     void aNewEditionReplacesTheOldInOneStepAndKeepsItsAudience() {
         run(new Command.Allocate(2));
         run(new Command.Publish(title(0, "film")));
@@ -105,7 +116,6 @@ class ControlStateTest {
         run(new Command.Apply(three));
         run(new Command.PrepareEpoch(new Key(3, 4)));
         run(new Command.UseEpoch(1, 0, Optional.empty()));
-        ControlState.View before = state.view();
         ControlState restored = ControlState.fromBackup(state.toBackup(1_000));
         run(new Command.PrepareEpoch(new Key(5, 6)));
         run(new Command.UseEpoch(2, 0, Optional.empty()));
@@ -116,23 +126,15 @@ class ControlStateTest {
         ClusterSpec two = ClusterFile.parse(
                 "cluster.toml", toml.substring(0, at) + toml.substring(toml.indexOf("[[region.scheduler]]", at + 1)));
 
+        Function<Command, Outcome> log = command -> apply(restored, 0, command);
+        Merging.resume(log, restored, List.of(), three.origins(), 2_000, 70, new Random(1));
         for (Command command : List.of(
-                new Command.Resume(
-                        before.version(),
-                        before.settings(),
-                        1L << 50,
-                        70,
-                        1L << 33,
-                        three.origins(),
-                        Set.of(),
-                        false,
-                        Optional.empty()),
                 new Command.Drain("scheduler-west-2", true),
                 new Command.Apply(two),
-                new Command.RetireKeepingReceipts(),
-                new Command.TakeInAwaited(state.view().version(), settings()))) {
-            assertThat(apply(restored, 0, command).refusal()).isEmpty();
+                new Command.RetireKeepingReceipts())) {
+            assertThat(log.apply(command).refusal()).isEmpty();
         }
+        Merging.takeIn(log, restored, state.view());
 
         ServerSettings merged = restored.view().settings();
         assertSoftly(softly -> {
@@ -173,7 +175,10 @@ class ControlStateTest {
         assertThat(page().purged()).isEmpty();
 
         run(new Command.Purge("film"));
-        assertThat(page()).isEqualTo(new CatalogPage(Map.of(1, title(1, "other")), Map.of(), Set.of(0, 2)));
+        assertThat(page())
+                .usingRecursiveComparison()
+                .ignoringFields("stamps")
+                .isEqualTo(new CatalogPage(Map.of(1, title(1, "other")), Map.of(), Set.of(0, 2)));
         assertThat(run(new Command.Allocate(1)).value()).isEqualTo(3);
         assertThat(run(new Command.Purge("film")).refusal()).isEqualTo("no title named 'film' is published");
     }
@@ -318,7 +323,7 @@ class ControlStateTest {
             int number = random.nextInt(-2, 600);
             Command command = List.of(
                             new Command.Allocate(number),
-                            new Command.Erase(List.of(number)),
+                            new Command.Gone(name, random.nextBoolean()),
                             new Command.Load(List.of(title(number, name))),
                             new Command.Begin(name, "v" + number % 2, false),
                             new Command.Publish(title(number, name)),

@@ -11,6 +11,7 @@ import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.message.Router;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ExplanationTest {
@@ -47,15 +48,16 @@ class ExplanationTest {
 
     @Test
     void aBoxIsToldWhoCanReachIt() {
-        BoxReport box = new BoxReport(true, true, false, 4, 0, 9, 1, 1, 1, Router.SYMMETRIC, true);
+        BoxReport box = new BoxReport(true, true, false, 4, 0, 9, 1, 1, 1, Router.SYMMETRIC, true, Optional.empty());
 
         assertThat(Explanation.ofBox(7, settings, List.of(box)).get(1)).contains("symmetric", "It has IPv6");
     }
 
     @Test
     void aBoxIsExplainedByTheShardThatItLendsTo() {
-        BoxReport left = new BoxReport(true, false, false, 4, 0, 9, 1, 1, 1, Router.OPEN, false);
-        BoxReport distrusted = new BoxReport(true, true, false, 4, 0, 9, 1, 0.05, 1, Router.OPEN, false);
+        BoxReport left = new BoxReport(true, false, false, 4, 0, 9, 1, 1, 1, Router.OPEN, false, Optional.empty());
+        BoxReport distrusted =
+                new BoxReport(true, true, false, 4, 0, 9, 1, 0.05, 1, Router.OPEN, false, Optional.empty());
 
         assertThat(Explanation.ofBox(7, settings, List.of(left, distrusted)).getFirst())
                 .contains("until its trust recovers");

@@ -30,6 +30,8 @@ class LeftoversTest {
             Map.of(REPLACED, title(REPLACED, "film")),
             Map.of(),
             Map.of(DRAFT, new Publication("new", "", false, 0)),
+            Map.of(),
+            Map.of(),
             Map.of())));
 
     private final Leftovers leftovers = new Leftovers();

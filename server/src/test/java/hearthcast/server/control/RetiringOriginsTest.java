@@ -9,13 +9,13 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.DirectoryStamps;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Key;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetiringOriginsTest {
     private final ClusterSpec three = TestCluster.builder().origins(3).build();
@@ -63,10 +63,28 @@ class RetiringOriginsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing that control can read names that origin", withExceptions = AssertionError.class)
-    void andForOneThatItsOwnFileLacksToo() {
-        assertThat(grantedToFirst(List.of(), three.ledgers()))
-                .isLessThanOrEqualTo(backupOfOne().cap().ofOrigins() / 2);
+    void andForOneThatItsOwnFileLacksTooWhileMostWitnessesAreSilent() {
+        long all = backupOfOne().cap().ofOrigins();
+        settings = resumed(List.of(), three.ledgers(), false);
+        run(new Command.ConfirmShare(0, 100));
+        assertThat(settings.cap().shares().getFirst().granted()).isZero();
+        assertThat(settings.shareNotes()).singleElement().asString().contains("any origin", "apply --stopped");
+
+        ServerSettings held = settings;
+        run(new Command.SetCap(2 * three.capBytesPerS()));
+        assertThat(settings.cap().shares().getFirst().granted()).isZero();
+        for (Command.OfSettings word : List.of(SettingsRules.NO_UNKNOWN_ORIGIN, new Command.ApplyMoving(held.spec()))) {
+            settings = held;
+            version = 100;
+            run(word);
+            assertThat(settings.cap().shares().getFirst().granted()).isEqualTo(all);
+        }
+        assertThat(resumed(List.of(), three.ledgers().subList(0, 2), false)
+                        .cap()
+                        .shares()
+                        .getFirst()
+                        .granted())
+                .isEqualTo(all);
     }
 
     @Test
@@ -95,17 +113,21 @@ class RetiringOriginsTest {
         return SettingsRules.found(new Command.Found(one, new Key(1, 2), ""), version);
     }
 
+    /** On the operator's word that there are no others. */
     private long grantedToFirst(List<Server> silentOrigins, List<Server> silentWitnesses) {
-        List<Server> unheard =
-                Stream.concat(silentOrigins.stream(), silentWitnesses.stream()).toList();
-        return backupOfOne()
-                .leavingRoomFor(unheard, 100)
-                .resumedWithout(unheard, 100)
+        return resumed(silentOrigins, silentWitnesses, true)
                 .cap()
                 .confirm(0, 100)
                 .shares()
                 .getFirst()
                 .granted();
+    }
+
+    private ServerSettings resumed(List<Server> silentOrigins, List<Server> silentWitnesses, boolean othersAreStopped) {
+        List<Server> unheard =
+                Stream.concat(silentOrigins.stream(), silentWitnesses.stream()).toList();
+        RestoreMerge.Word word = new RestoreMerge.Word(three.capBytesPerS(), othersAreStopped);
+        return RestoreMerge.under(word, backupOfOne().with(DirectoryStamps.after(version)), unheard, unheard, 100);
     }
 
     private ClusterSpec edited(String text, String replacement) {

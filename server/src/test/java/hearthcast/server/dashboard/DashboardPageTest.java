@@ -7,7 +7,7 @@ import hearthcast.client.admin.ServerStatus.Sample;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
-import hearthcast.client.hls.Tab;
+import hearthcast.client.index.Tab;
 import hearthcast.core.catalog.Region;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.server.bootstrap.ClusterBuilder;
@@ -164,6 +164,29 @@ class DashboardPageTest {
         show();
 
         assertThat(tab.text("#tiles")).contains("of 0.01 Mbps");
+    }
+
+    @Test
+    void whatWasSentUnderAHigherCapIsNotHeldAgainstALowerOne() throws Exception {
+        changes.putAll(Map.of("cap_bytes_per_second", 62_500.0, "origin_cap_bytes_per_second", 51_500.0));
+        show();
+
+        assertThat(tiles().get(2)).isEqualTo("–");
+        assertThat(tab.text("#tiles")).contains("just lowered to 0.5 Mbps");
+    }
+
+    @Test
+    void theCapInUseIsAllThatServersSendHomesOverTheCapAsItWasSet() throws Exception {
+        levels.putAll(Map.of(
+                "cap_bytes_per_second", 62_500.0,
+                "origin_cap_bytes_per_second", 51_500.0,
+                "origin_placement_bytes_per_second", 6_000.0));
+        rates.putAll(Map.of(
+                "origin_egress_bytes", 44_000.0, "directory_egress_bytes", 1_000.0, "reserved_egress_bytes", 2_000.0));
+        show();
+
+        assertThat(tiles()).contains("warn: 80%");
+        assertThat(tab.text("#tiles")).contains("of 0.5 Mbps; origins have no more");
     }
 
     @Test
@@ -377,6 +400,25 @@ class DashboardPageTest {
         assertThat(tab.text("#alarms")).isEqualTo("Central is at its cap of 8 Mbps");
     }
 
+    @Test
+    void aServerThatRunsButFailsHomesIsNamedWithItsCause() throws Exception {
+        levels.put("homes_failed_share:failing=origin-0:cause=unreachable:port=tcp/7200", 0.8);
+        show();
+
+        assertThat(header()).startsWith("bad: origin-0: 80% of the homes that need it get no answer at tcp/7200");
+        assertThat(tab.text("#servers")).containsPattern("origin-0\\s+failing");
+    }
+
+    @Test
+    void refusalsOutsideTheSampleReachTheHeader() throws Exception {
+        levels.put("homes_failed_share:failing=north:cause=cap_full:port=", 1.0);
+        show();
+
+        assertThat(header())
+                .startsWith("bad: In north, 100% of viewers are refused")
+                .contains("at its cap");
+    }
+
     private void playNothing() {
         rates.replaceAll((key, rate) -> key.contains("_bytes:") ? 0 : rate);
     }
@@ -404,8 +446,8 @@ class DashboardPageTest {
                             server.metricsUri(),
                             status(
                                     server.role() == Role.SCHEDULER
-                                            ? "scheduler|directory|cap"
-                                            : server.role().label(),
+                                            ? "scheduler|directory|reserved|cap"
+                                            : server.role().label() + "|cap|homes",
                                     second,
                                     leads));
                 }

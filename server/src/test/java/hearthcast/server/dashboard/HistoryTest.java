@@ -41,6 +41,24 @@ class HistoryTest {
     }
 
     @Test
+    void egressIsMeasuredOnlySinceTheCapWasLowered() {
+        URI origin = SPEC.origins().getFirst().metricsUri();
+        List<Double> rates = new ArrayList<>();
+        double sent = 0;
+        for (int second = 1; second <= 13; second += 2) {
+            // The round after the change still has bytes from before it.
+            sent += second <= 7 ? 2_000 : 100;
+            List<Sample> samples =
+                    new ArrayList<>(cap(second, second < 5 ? 1_000 : 50).samples());
+            samples.add(new Sample("origin_egress_bytes", Map.of(), sent));
+            Frame frame = round(second, Map.of(origin, new ServerStatus(List.of(), samples)));
+            rates.add(frame.all().get("origin_egress_bytes"));
+        }
+
+        assertThat(rates).containsExactly(null, 1_000.0, null, null, 50.0, 50.0, 50.0);
+    }
+
+    @Test
     void aServerThatDiesLeavesAGapAndItsRestartNoSpike() {
         round(1, Map.of(SOUTH, asks(0, 5_000)));
 

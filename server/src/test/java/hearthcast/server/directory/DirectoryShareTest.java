@@ -1,23 +1,13 @@
 package hearthcast.server.directory;
 
-import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
-import hearthcast.client.directory.DirectoryOffer;
-import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
 import hearthcast.server.bootstrap.ClusterBuilder;
-import hearthcast.server.control.TestCluster;
-import java.io.IOException;
-import java.math.BigInteger;
-import java.net.URI;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +15,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** How the cap is split between origins and the servers that supply the directory. */
 class DirectoryShareTest {
@@ -80,52 +69,6 @@ class DirectoryShareTest {
                 .isEqualTo(CapSplit.LEAST_OF_SCHEDULER);
         assertThat(confirmedByAll(greedy.need(address, 0, 4), spec, 4).shares())
                 .allMatch(share -> share.granted() == 50_000);
-    }
-
-    @Test
-    void aNeedEndsWhenHomesStopAskingForPages() {
-        PageNeed need = new PageNeed();
-        need.onAsked(26_000, 0);
-        need.onAsked(100, 1);
-
-        assertThat(need.bytesPerS(PageNeed.LASTS.toMillis())).isEqualTo(Outlet.shareFor(26_000));
-        assertThat(need.bytesPerS(PageNeed.LASTS.toMillis() + 1)).isZero();
-    }
-
-    @Test
-    void underALowCapAWholePageComesToCrossInTheTimeThatAnOldHomeAllows(@TempDir Path folder) throws Exception {
-        try (Resources running = new Resources()) {
-            TestCluster cluster = running.add(new TestCluster(
-                    folder.resolve("cluster"),
-                    TestCluster.builder().capBytesPerS(125_000).build()));
-            for (Server witness : cluster.dir().spec().witnesses()) {
-                running.add(cluster.follow(witness));
-            }
-            for (Server origin : cluster.dir().spec().origins()) {
-                running.add(cluster.follow(origin)).sync().leaseShare(_ -> "seat");
-            }
-            Random random = new Random(1);
-            for (int title = 0; title < 250; title++) {
-                String name = new BigInteger(300, random).toString(36);
-                cluster.control().commit(TestCluster.title(cluster.control().begin(name, "", false), name));
-            }
-            URI page = cluster.dir()
-                    .join()
-                    .regions()
-                    .getFirst()
-                    .getFirst()
-                    .resolve(DirectoryOffer.PART + "?hash="
-                            + cluster.control().listing().head().pages().get(0));
-            AdminClient home = running.add(AdminClient.server(cluster.dir())).withTimeout(Duration.ofSeconds(4));
-
-            eventually("it crosses", () -> {
-                try {
-                    return home.send(page, "GET", new byte[0], 1 << 20).length > 4 * CapSplit.LEAST_OF_SCHEDULER;
-                } catch (IOException tooSlow) {
-                    return false;
-                }
-            });
-        }
     }
 
     @Test

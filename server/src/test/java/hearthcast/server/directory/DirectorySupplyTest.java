@@ -17,6 +17,7 @@ import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
@@ -45,19 +46,19 @@ class DirectorySupplyTest {
     @Test
     void partsOutlastManyLaterVersions() throws IOException {
         ClusterDir cluster = NewCluster.init(temp, spec);
-        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true, _ -> {});
         Listing first = signed(cluster, 1);
         String page = first.head().pages().get(1);
-        try (Listener port = Listener.plain(scheduler.socket(scheduler.port()));
-                AdminClient client = AdminClient.home(cluster.trust())) {
-            supply.serveHomes(port);
+        DirectorySupply supply = new DirectorySupply(cluster.trust(), () -> true, _ -> {});
+        try (AdminServer port = AdminServer.start(cluster, scheduler);
+                AdminClient client = AdminClient.server(cluster)) {
+            supply.serveServers(port);
             for (int version = 1; version <= 100; version++) {
                 supply.publish(signed(cluster, version));
             }
-            URI uri = cluster.join().regions().getFirst().getFirst().resolve(DirectoryOffer.PART + "?hash=" + page);
+            URI uri = scheduler.adminUri().resolve(DirectoryOffer.PART + "?hash=" + page);
 
             assertThat(client.send(uri, "GET", new byte[0], 1 << 20))
-                    .isEqualTo(first.parts(false).get(page));
+                    .isEqualTo(first.parts(true).get(page));
         }
     }
 

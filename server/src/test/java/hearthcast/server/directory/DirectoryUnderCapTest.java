@@ -14,10 +14,13 @@ import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.DirectoryOffer;
+import hearthcast.client.directory.ExcerptQuery;
+import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.directory.Urgency;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.daemon.admin.Listener;
@@ -180,23 +183,33 @@ class DirectoryUnderCapTest {
     }
 
     @Test
+    void aHomeOfAnOldReleaseIsToldWhyItGetsNoDirectory() throws Exception {
+        supply.publish(signed(1, Set.of(), false));
+
+        try (AdminClient client = AdminClient.home(cluster.trust())) {
+            assertThatThrownBy(() ->
+                            client.send(uri.resolve(DirectoryOffer.HEAD + "?after=0"), "GET", new byte[0], 1 << 20))
+                    .hasMessageContaining("before 0.6.0");
+        }
+    }
+
+    @Test
     void aReplyThatKeepsComingIsWaitedFor() throws Exception {
         share = CapSplit.LEAST_OF_SCHEDULER;
         Listing listing = signed(1, Set.of(), false);
         supply.publish(listing);
-        String page = listing.head().pages().get(0);
-        URI part = uri.resolve(DirectoryOffer.PART + "?hash=" + page);
+        URI part = uri.resolve(page(listing, 0));
 
         try (AdminClient client = AdminClient.home(cluster.trust())) {
             Duration limit = Duration.ofSeconds(1);
             assertThat(client.withTimeoutForSilence(limit).send(part, "GET", new byte[0], 1 << 20))
-                    .isEqualTo(listing.parts(false).get(page));
+                    .hasSizeGreaterThan(2 * (int) CapSplit.LEAST_OF_SCHEDULER);
             assertThatThrownBy(() -> client.withTimeout(limit).send(part, "GET", new byte[0], 1 << 20))
                     .isInstanceOf(HttpTimeoutException.class);
         }
     }
 
-    /** Homes that ask for a head and then a page, again and again, with the patience of 0.4.0. */
+    /** Homes that poll and then ask for a page's titles, again and again, and wait 4 s for each. */
     private final class Crowd implements AutoCloseable {
         final LongAdder bytes = new LongAdder();
         final LongAdder refusals = new LongAdder();
@@ -211,11 +224,11 @@ class DirectoryUnderCapTest {
         Crowd(Listing listing, Urgency urgency) {
             String says = "&" + Urgency.PARAMETER + "=" + urgency;
             for (int home = 0; home < 120; home++) {
-                String page = listing.head().pages().get(home % PAGES);
+                String page = page(listing, home % PAGES);
                 var _ = threads.submit(() -> {
                     while (!threads.isShutdown()) {
-                        ask(DirectoryOffer.HEAD + "?after=0" + says);
-                        ask(DirectoryOffer.PART + "?hash=" + page + says);
+                        ask(ExcerptReply.POLL + "?after=0" + says);
+                        ask(page + says);
                         Thread.sleep(200);
                     }
                     return true;
@@ -241,6 +254,12 @@ class DirectoryUnderCapTest {
             threads.close();
             client.close();
         }
+    }
+
+    private static String page(Listing listing, int number) {
+        List<Integer> place = List.of(SegmentKey.MAX_TITLES / CatalogPage.IDS + number);
+        return ExcerptReply.POLL + "?after=" + listing.version() + "&" + ExcerptReply.FOLLOWS_UP
+                + new ExcerptQuery(List.of(), List.of(), place, List.of(), 0).inQuery();
     }
 
     private HomeDirectory home() throws IOException {

@@ -356,7 +356,10 @@ class HomeDirectoryTest {
 
         try (AdminClient client = AdminClient.of(cluster.join().tls(), null)) {
             DirectoryFetcher greedy = new DirectoryFetcher(client, cluster.trust());
-            assertThatThrownBy(() -> greedy.newest(uri, null)).hasMessageContaining("no such part");
+            URI settings =
+                    uri.resolve(DirectoryOffer.PART + "?hash=" + listing.head().settings());
+            assertThatThrownBy(() -> client.send(settings, "GET", new byte[0], 1 << 20))
+                    .hasMessageContaining("no such part");
 
             long startNs = System.nanoTime();
             long waitMs = 0;

@@ -47,13 +47,6 @@ class PlayedDeskTest {
         assertThat(heard()).isEqualTo(64);
     }
 
-    @Test
-    void aReportOfAnEarlierReleaseHasNone() {
-        String report = "{\"home\":1,\"epoch\":0,\"counts\":{\"PEER\":5},\"editions\":[]}";
-
-        assertThat(Json.MAPPER.readValue(report, Played.Report.class).tallies()).isEmpty();
-    }
-
     private void show(Tally tally) {
         Tally carried = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(tally), Tally.class);
         assertThat(survivor.exchange(List.of(carried), KEYS, NOW_US)).isNotNull();

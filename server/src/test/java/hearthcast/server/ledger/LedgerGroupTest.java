@@ -11,6 +11,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Health;
 import hearthcast.common.process.Resources;
+import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.core.ledger.Periods;
 import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerGroupTest {
     @Test
@@ -47,6 +50,30 @@ class LedgerGroupTest {
 
             serve(running, dir, replicas.get(2), Health.State.LEADER);
             assertThat(group.leader()).hasValue(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, false", "7, true"})
+    void noTickIsWrittenUntilAllThreeSayThatTheyReadIt(int lastFormat, boolean canAllRead, @TempDir Path folder)
+            throws Exception {
+        ClusterDir dir = NewCluster.init(folder, TestCluster.builder().build());
+        try (Resources running = new Resources()) {
+            LedgerGroup group = new LedgerGroup(0, dir.spec(), running.add(AdminClient.server(dir)), Duration.ZERO);
+            for (Server replica : dir.spec().ledgerGroup(0)) {
+                assertThat(group.canAllRead(LedgerEntry.TICK_VERSION)).isFalse();
+                AdminServer admin = running.add(AdminServer.start(dir, replica));
+                assertThat(group.canAllRead(LedgerEntry.TICK_VERSION)).isFalse();
+                Health health = new Health(Health.State.FOLLOWER, "", 2, 1, 0, 0, 0, 0);
+                int format = replica.index() == 2 ? lastFormat : LedgerEntry.TICK_VERSION;
+                admin.route(
+                        "GET",
+                        LedgerRoutes.HEALTH,
+                        Access.SERVER,
+                        _ -> AdminReply.json(new ReplicaReport(health, 0, 1, format, 0).toJson()));
+            }
+
+            assertThat(group.canAllRead(LedgerEntry.TICK_VERSION)).isEqualTo(canAllRead);
         }
     }
 

@@ -24,6 +24,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedAccountsTest {
     // Box 7, term 3: lease 5 of 100 bytes and lease 6 of 20.
@@ -81,12 +83,14 @@ class SharedAccountsTest {
                 .containsExactly(TOO_OLD, REPEAT, FRESH, REPEAT, FRESH, REPEAT);
     }
 
-    @Test
-    void logsOfThePreviousReleaseReachTheStateThatItDid() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"0.5.0", "0.6.0"})
+    void logsOfAReleaseReachTheStateThatItDid(String release) throws IOException {
         int logs = 0;
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("logs-0.5.0.zip"))) {
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("logs-" + release + ".zip"))) {
             for (; zip.getNextEntry() != null; logs++) {
-                // In hexadecimal: a snapshot, random entries of every kind, and the snapshot that 0.5.0 made of them.
+                // In hexadecimal: a snapshot, random entries of every kind, and the snapshot that the release made of
+                // them.
                 List<byte[]> parts = new String(zip.readAllBytes(), StandardCharsets.UTF_8)
                         .lines()
                         .map(HexFormat.of()::parseHex)
@@ -97,6 +101,22 @@ class SharedAccountsTest {
                 accounts.restore(new ByteArrayInputStream(parts.getFirst()));
                 parts.subList(1, parts.size() - 1).forEach(entry -> accounts.apply(ByteBuffer.wrap(entry)));
                 assertThat(bytes(accounts.capture())).isEqualTo(expected);
+                if (release.equals("0.6.0")) {
+                    assertThat(expected).as("a replica of it can fetch this").isEqualTo(parts.getLast());
+                }
+
+                // Nothing that the release has paid is paid again by today's rules. Its later logs adopt an earlier
+                // close.
+                long receipts = accounts.with(Accounts::receipts);
+                accounts.apply(ByteBuffer.wrap(LedgerEntry.ticking(0)));
+                accounts.restore(new ByteArrayInputStream(bytes(accounts.capture())));
+                assertThat(accounts.with(Accounts::ticks)).isOne();
+                for (byte[] entry : parts.subList(1, parts.size() - 1)) {
+                    if (release.equals("0.6.0") && logs < 4 && LedgerEntry.isClaims(entry, 0)) {
+                        accounts.apply(ByteBuffer.wrap(entry));
+                    }
+                }
+                assertThat(accounts.with(Accounts::receipts)).isEqualTo(receipts);
             }
         }
         assertThat(logs).isEqualTo(8);
@@ -109,9 +129,9 @@ class SharedAccountsTest {
         byte[] cut = Arrays.copyOf(snapshot, snapshot.length - 1);
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(cut)))
                 .isInstanceOf(IOException.class);
-        snapshot[7] = 7;
+        snapshot[7] = 8;
         assertThatThrownBy(() -> accounts.restore(new ByteArrayInputStream(snapshot)))
-                .hasMessageContaining("version 7");
+                .hasMessageContaining("version 8");
     }
 
     @Test

@@ -127,7 +127,7 @@ class MigrationTest {
                         .convertBackup(temp.resolve("nightly.zip"), true))
                 .hasMessageContaining("and this is cluster");
 
-        Path unnamed = Files.copy(Path.of("lab/src/test/resources/ledger-0.2.0/backup.zip"), temp.resolve("old.zip"));
+        Path unnamed = Files.copy(Path.of("app/src/test/resources/ledger-0.2.0/backup.zip"), temp.resolve("old.zip"));
         assertThatThrownBy(() -> migration.archives().convertBackup(unnamed, false))
                 .hasMessageContaining("--cluster-id");
     }

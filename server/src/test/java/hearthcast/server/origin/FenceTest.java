@@ -4,7 +4,7 @@ import static hearthcast.transport.media.TestSegments.VERIFIER;
 import static hearthcast.transport.media.TestSegments.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.client.hls.TrackLayout;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,6 @@ package hearthcast.server.origin;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.common.io.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,11 +63,5 @@ class OriginHealthTest {
             wake.run();
             eventually("it is cleared", () -> chores.problem() == null);
         }
-    }
-
-    @Test
-    void anOriginOfAnEarlierVersionIsNotStuck() {
-        assertThat(Json.MAPPER.readValue("{\"lacking\":1,\"unshared\":2,\"relinked\":3}", OriginWatch.Standing.class))
-                .isEqualTo(new OriginWatch.Standing(1, 2, 3, false, 0));
     }
 }

@@ -3,8 +3,8 @@ package hearthcast.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.Server;
-import hearthcast.client.hls.TitleIndex;
-import hearthcast.client.hls.TitleIndex.Rung;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TitleIndex.Rung;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;

@@ -42,11 +42,16 @@ public final class Signer {
 
     /** The result shares {@code content}. */
     public Segment sign(long segment, Nonce nonce, byte[] content) {
+        return sign(segment, nonce, content, false);
+    }
+
+    /** The same, and if {@code coded} it vouches for parity too, which takes a nonce. Programs before 0.7.0 reject such a manifest. */
+    public Segment sign(long segment, Nonce nonce, byte[] content, boolean coded) {
         if (content.length > Manifest.MAX_SEGMENT_BYTES) {
             throw new BadInput(
                     "a segment of " + content.length + " bytes is over the limit of " + Manifest.MAX_SEGMENT_BYTES);
         }
-        return new Segment(sign(Manifest.of(segment, nonce, content)), content);
+        return new Segment(sign(Manifest.of(segment, nonce, content, coded)), content);
     }
 
     /** The signed form. */

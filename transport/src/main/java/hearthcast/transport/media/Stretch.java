@@ -13,8 +13,13 @@ import java.util.Objects;
  * @param end one past the last of these chunks
  */
 public record Stretch(byte[] manifest, int segmentBytes, int end, byte[] bytes, int offset, int length) {
+    /** Parity is worked out, which takes as long as signing the segment did. */
     public static Stretch of(Segment whole, int first, int end) {
         int size = whole.content().length;
+        if (first >= Chunks.COUNT) {
+            byte[] parity = ParityTree.pieces(whole.content(), first, end);
+            return new Stretch(whole.manifest(), size, end, parity, 0, parity.length);
+        }
         int offset = Chunks.offset(size, first);
         return new Stretch(whole.manifest(), size, end, whole.content(), offset, Chunks.offset(size, end) - offset);
     }

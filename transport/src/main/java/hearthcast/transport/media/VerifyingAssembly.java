@@ -6,6 +6,7 @@ import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Assembly;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Transfer;
 import java.nio.ByteBuffer;
@@ -29,7 +30,10 @@ final class VerifyingAssembly implements Assembly {
     private @Nullable Manifest manifest;
     private byte[] signed = EMPTY;
     private byte[] content = EMPTY;
-    private int keptChunks;
+    private long kept;
+
+    /** With their proofs, and only until the segment is whole. */
+    private final byte[] @Nullable [] parity = new byte[Pieces.COUNT - Chunks.COUNT][];
 
     VerifyingAssembly(long segment, Dialer dialer, Verifier verifier) {
         this.segment = segment;
@@ -39,7 +43,7 @@ final class VerifyingAssembly implements Assembly {
 
     @Override
     public Transfer fetch(long address, Ticket ticket, int first, int end, Transfer.Listener listener) {
-        if (first < 0 || first >= end || end > Chunks.COUNT) {
+        if (first < 0 || first >= end || end > (first < Chunks.COUNT ? Chunks.COUNT : Pieces.COUNT)) {
             throw new IllegalArgumentException("no such range of chunks: " + first + " to " + end);
         }
         Range range = new Range(first, end, listener);
@@ -49,7 +53,7 @@ final class VerifyingAssembly implements Assembly {
 
     @Override
     public Segment segment() {
-        if (keptChunks != Chunks.mask(0, Chunks.COUNT)) {
+        if (!isWhole()) {
             throw new IllegalStateException("the segment is not whole");
         }
         return new Segment(signed, content);
@@ -57,8 +61,16 @@ final class VerifyingAssembly implements Assembly {
 
     @Override
     public Segment part(int first, int end) {
-        if (manifest == null || (Chunks.mask(first, end) & ~keptChunks) != 0) {
+        if (first >= Chunks.COUNT && isWhole()) {
+            return new Segment(signed, ParityTree.pieces(content, first, end));
+        } else if (manifest == null || (Pieces.mask(first, end) & ~kept) != 0) {
             throw new IllegalStateException("chunks " + first + " to " + end + " are not all verified");
+        } else if (first >= Chunks.COUNT) {
+            ByteBuffer pieces = ByteBuffer.allocate(manifest.offset(end) - manifest.offset(first));
+            for (int piece = first; piece < end; piece++) {
+                pieces.put(requireNonNull(parity[piece - Chunks.COUNT]));
+            }
+            return new Segment(signed, pieces.array());
         }
         return new Segment(signed, Arrays.copyOfRange(content, manifest.offset(first), manifest.offset(end)));
     }
@@ -91,9 +103,37 @@ final class VerifyingAssembly implements Assembly {
         if (!known.matchesChunk(chunk, bytes, 0)) {
             return false;
         }
-        System.arraycopy(bytes, 0, content, known.offset(chunk), known.chunkBytes(chunk));
-        keptChunks |= 1 << chunk;
+        keep(known, chunk, bytes);
+        int row = chunk % Pieces.ROWS;
+        long lacked = Pieces.row(row) & Pieces.CHUNKS & ~kept;
+        if (lacked != 0 && (Pieces.usefulTo(kept) & lacked) == 0) {
+            // Only a publisher that signed the wrong parity can make this fail.
+            for (byte[] decoded : ErasureCode.decode(content, parity, kept, row)) {
+                if (!known.matchesChunk(Pieces.first(lacked), decoded, 0)) {
+                    kept &= ~(1L << chunk);
+                    return false;
+                }
+                keep(known, Pieces.first(lacked), decoded);
+                lacked &= lacked - 1;
+            }
+        }
+        if (isWhole()) {
+            Arrays.fill(parity, null);
+        }
         return true;
+    }
+
+    private void keep(Manifest known, int piece, byte[] bytes) {
+        if (piece < Chunks.COUNT) {
+            System.arraycopy(bytes, 0, content, known.offset(piece), known.chunkBytes(piece));
+        } else {
+            parity[piece - Chunks.COUNT] = bytes.clone();
+        }
+        kept |= 1L << piece;
+    }
+
+    private boolean isWhole() {
+        return (kept & Pieces.CHUNKS) == Pieces.CHUNKS;
     }
 
     private final class Range implements Transfer, Dialer.Receiver {
@@ -153,7 +193,7 @@ final class VerifyingAssembly implements Assembly {
                 next++;
             } else {
                 hasManifest = true;
-                piece = new byte[Math.ceilDiv(content.length, Chunks.COUNT)];
+                piece = new byte[Pieces.parityBytes(content.length)];
             }
             if (next >= end) {
                 finish(End.COMPLETE);

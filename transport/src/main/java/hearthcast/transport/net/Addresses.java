@@ -24,7 +24,8 @@ public final class Addresses {
                 : pack(address, Address::ofLasting);
     }
 
-    static long ofSender(InetSocketAddress address) {
+    /** For a stranger's. */
+    public static long ofSender(InetSocketAddress address) {
         return pack(address, Address::ofSender);
     }
 

@@ -8,8 +8,7 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +85,25 @@ final class BatchingSocket implements DatagramSocket {
     }
 
     @Override
-    public void sendFrom(InetAddress source) {
-        if (udp.ipv6() && Addresses.isAny(address()) && OwnAddresses.local().anyMatch(source::equals)) {
+    public void answerWhereAsked() {
+        if (Addresses.isAny(address())) {
             loop.run(() -> {
-                out.sendFrom(Addresses.of(new InetSocketAddress(source, 0)));
-                side.sendFrom(source);
+                ReturnAddresses returns = new ReturnAddresses();
+                try {
+                    udp.tellDestinations();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                in.use(returns);
+                out.use(returns);
+                side.onOpened(other -> ((BatchingSocket) other).out.use(returns));
             });
         }
+    }
+
+    @Override
+    public long unsent() {
+        return out.unsent();
     }
 
     @Override

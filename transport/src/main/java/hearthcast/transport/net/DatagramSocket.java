@@ -4,7 +4,6 @@ import hearthcast.BadInput;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Batch;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -66,10 +65,15 @@ public interface DatagramSocket extends Sender, AutoCloseable {
     default void dedicate(int readEveryUs) {}
 
     /**
-     * On Linux, makes a socket on all addresses send from this one, in its family, if the host has it. Otherwise the kernel
+     * On Linux, makes a socket on all addresses send to each peer from the one at which that peer reached it. Otherwise the kernel
      * picks by route, and a home's router drops an answer that comes from another address than it asked. From any thread.
      */
-    default void sendFrom(InetAddress source) {}
+    default void answerWhereAsked() {}
+
+    /** How many datagrams the kernel has refused, for want of a route or of room, or by its firewall. From any thread. */
+    default long unsent() {
+        return 0;
+    }
 
     /** From any thread. */
     @Override

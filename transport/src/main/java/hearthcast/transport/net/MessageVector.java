@@ -4,8 +4,10 @@ import hearthcast.protocol.Address;
 import hearthcast.protocol.Batch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An array of {@code struct mmsghdr} off the heap, each with its own {@code iovec}, socket address and payload. */
 final class MessageVector {
@@ -23,13 +25,9 @@ final class MessageVector {
     private static final int MSG_CONTROLLEN = 40;
     private static final int MSG_LEN = 56;
 
-    // A struct cmsghdr with a struct in6_pktinfo, in which an IPv4 address is mapped.
     private static final int CMSG_LEVEL = 8;
     private static final int CMSG_TYPE = 12;
     private static final int CMSG_DATA = 16;
-    private static final int CMSG_LENGTH = 36;
-    private static final int CMSG_BYTES = 40;
-    private static final int IPV6_PKTINFO = 50;
 
     private static final int IOV_BASE = 0;
     private static final int IOV_LEN = 8;
@@ -57,8 +55,12 @@ final class MessageVector {
     private final long[] addressees = new long[CAPACITY];
     private final UnsafeBuffer memory =
             new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * (HEADER_BYTES + SLOT_BYTES)));
-    private final UnsafeBuffer sources = new UnsafeBuffer(ByteBuffer.allocateDirect(2 * CMSG_BYTES));
+    private final UnsafeBuffer arrivals =
+            new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY * ReturnAddresses.MESSAGE_BYTES));
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
+    private final AtomicLong unsent = new AtomicLong();
+    private @Nullable ReturnAddresses returns;
+    private int received = CAPACITY;
 
     MessageVector() {
         long base = memory.addressOffset();
@@ -80,19 +82,28 @@ final class MessageVector {
         train.putInt(HEADER_BYTES + CMSG_TYPE, NativeUdp.UDP_SEGMENT);
     }
 
-    /** Sets where datagrams of this address's family leave from. Only for an IPv6 socket. */
-    void sendFrom(long address) {
-        int at = source(address);
-        sources.putLong(at, CMSG_LENGTH);
-        sources.putInt(at + CMSG_LEVEL, NativeUdp.IPPROTO_IPV6);
-        sources.putInt(at + CMSG_TYPE, IPV6_PKTINFO);
-        sources.putLong(at + CMSG_DATA, Address.high(address), ByteOrder.BIG_ENDIAN);
-        sources.putLong(at + CMSG_DATA + Long.BYTES, Address.low(address), ByteOrder.BIG_ENDIAN);
+    /** From now on it teaches these what it receives, and sends from where they say. The socket must give packets' addresses. */
+    void use(ReturnAddresses addresses) {
+        returns = addresses;
+    }
+
+    /** How many datagrams the kernel has refused. From any thread. */
+    long unsent() {
+        return unsent.get();
     }
 
     /** Reads one batch from the socket, and returns its size. An instance reads sockets of one family. */
     int receive(int fd) {
-        return Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
+        // The kernel overwrites the room for a control message with the length of what it wrote.
+        for (int i = 0; returns != null && i < received; i++) {
+            memory.putLong(
+                    i * HEADER_BYTES + MSG_CONTROL,
+                    arrivals.addressOffset() + (long) i * ReturnAddresses.MESSAGE_BYTES);
+            memory.putLong(i * HEADER_BYTES + MSG_CONTROLLEN, ReturnAddresses.MESSAGE_BYTES);
+        }
+        int count = Math.max(0, Libc.recvmmsg(fd, headers(0), CAPACITY));
+        received = returns == null ? CAPACITY : count;
+        return count;
     }
 
     /** Hands over the first {@code count} datagrams, but for any that is longer than the wire format allows. */
@@ -100,7 +111,11 @@ final class MessageVector {
         for (int i = 0; i < count; i++) {
             int length = receivedBytes(i);
             if (length <= DatagramSocket.MAX_BYTES) {
-                receiver.onDatagram(payload(i, length), length, peer(i));
+                long peer = peer(i);
+                if (returns != null && memory.getLong(i * HEADER_BYTES + MSG_CONTROLLEN) > 0) {
+                    returns.learn(peer, arrivals, i * ReturnAddresses.MESSAGE_BYTES);
+                }
+                receiver.onDatagram(payload(i, length), length, peer);
             }
         }
     }
@@ -126,9 +141,18 @@ final class MessageVector {
         send(fd, sent, count);
     }
 
+    /** One that names its source is tried again without, since the host may have lost that address. */
     private void send(int fd, int first, int end) {
         for (int sent = first; sent < end; ) {
-            sent += Math.max(1, Libc.sendmmsg(fd, headers(sent), end - sent));
+            int taken = Libc.sendmmsg(fd, headers(sent), end - sent);
+            if (taken > 0) {
+                sent += taken;
+            } else if (memory.getLong(sent * HEADER_BYTES + MSG_CONTROLLEN) > 0) {
+                memory.putLong(sent * HEADER_BYTES + MSG_CONTROLLEN, 0);
+            } else {
+                unsent.incrementAndGet();
+                sent++;
+            }
         }
     }
 
@@ -197,8 +221,13 @@ final class MessageVector {
         int slot = slot(index);
         addressees[index] = to;
         memory.putLong(slot + IOV_LEN, length);
-        memory.putLong(index * HEADER_BYTES + MSG_CONTROL, sources.addressOffset() + source(to));
-        memory.putLong(index * HEADER_BYTES + MSG_CONTROLLEN, sources.getLong(source(to)));
+        if (returns != null) {
+            int place = returns.placeFor(to);
+            memory.putLong(
+                    index * HEADER_BYTES + MSG_CONTROL, returns.messages().addressOffset() + place);
+            memory.putLong(
+                    index * HEADER_BYTES + MSG_CONTROLLEN, returns.messages().getLong(place));
+        }
         memory.putShort(slot + SIN_PORT, (short) Address.port(to), ByteOrder.BIG_ENDIAN);
         if (Address.isIpv6(to)) {
             memory.putShort(slot + SIN_FAMILY, Libc.AF_INET6);
@@ -210,10 +239,6 @@ final class MessageVector {
             memory.putInt(slot + SIN_ADDR, Address.ipv4(to), ByteOrder.BIG_ENDIAN);
         }
         memory.putBytes(slot + PAYLOAD, datagram, 0, length);
-    }
-
-    private static int source(long address) {
-        return Address.isIpv6(address) ? CMSG_BYTES : 0;
     }
 
     private static int slot(int index) {

@@ -12,12 +12,14 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
     // From linux/in.h, in6.h and udp.h.
     static final int IPPROTO_IP = 0;
     static final int IP_TTL = 2;
+    private static final int IP_PKTINFO = 8;
     private static final int IP_MTU_DISCOVER = 10;
     private static final int PMTUDISC_DO = 2;
     static final int IPPROTO_IPV6 = 41;
     private static final int IPV6_UNICAST_HOPS = 16;
     private static final int IPV6_MTU_DISCOVER = 23;
     private static final int IPV6_V6ONLY = 26;
+    private static final int IPV6_RECVPKTINFO = 49;
     static final int IPPROTO_UDP = 17;
     static final int UDP_SEGMENT = 103;
 
@@ -61,6 +63,11 @@ record NativeUdp(Socket socket, boolean ipv6, long address) {
         } catch (IOException | ChannelException unknownOption) {
             return false;
         }
+    }
+
+    /** Has each datagram come with the address that it was sent to. A socket of both families gives an IPv4 one mapped. */
+    void tellDestinations() throws IOException {
+        socket.setIntOpt(ipv6 ? IPPROTO_IPV6 : IPPROTO_IP, ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
     }
 
     void limitHops(int hops) throws IOException {

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.concurrent.atomic.AtomicLong;
 import jdk.net.ExtendedSocketOptions;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -33,6 +34,7 @@ final class PortableSocket implements DatagramSocket {
     private final ByteBuffer in = ByteBuffer.allocateDirect(DatagramSocket.MAX_BYTES + 1);
     private final ByteBuffer out = ByteBuffer.allocateDirect(DatagramSocket.MAX_BYTES);
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
+    private final AtomicLong unsent = new AtomicLong();
 
     private Receiver receiver = (_, _, _) -> {};
 
@@ -84,10 +86,16 @@ final class PortableSocket implements DatagramSocket {
         }
         datagram.getBytes(0, out.clear(), length);
         try {
-            channel.send(out.flip(), Addresses.toSocket(to));
+            unsent.addAndGet(channel.send(out.flip(), Addresses.toSocket(to)) < length ? 1 : 0);
         } catch (IOException | UnsupportedAddressTypeException e) {
+            unsent.incrementAndGet();
             LOG.debug("a datagram was not sent", e);
         }
+    }
+
+    @Override
+    public long unsent() {
+        return unsent.get();
     }
 
     @Override

@@ -2,9 +2,7 @@ package hearthcast.transport.net;
 
 import hearthcast.BadInput;
 import hearthcast.protocol.Address;
-import java.net.InetAddress;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +14,7 @@ final class SideSocket implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SideSocket.class);
 
     private final Supplier<DatagramSocket> opener;
-    private final List<InetAddress> sources = new ArrayList<>();
+    private Consumer<DatagramSocket> preparer = _ -> {};
     private @Nullable DatagramSocket socket;
 
     SideSocket(Loop loop, long beside) {
@@ -27,8 +25,8 @@ final class SideSocket implements AutoCloseable {
         this.opener = opener;
     }
 
-    void sendFrom(InetAddress source) {
-        sources.add(source);
+    void onOpened(Consumer<DatagramSocket> task) {
+        preparer = task;
     }
 
     void send(long to, DirectBuffer datagram, int length) {
@@ -40,7 +38,7 @@ final class SideSocket implements AutoCloseable {
                 LOG.debug("a datagram was not sent", e);
                 return;
             }
-            sources.forEach(socket::sendFrom);
+            preparer.accept(socket);
         }
         socket.send(to, datagram, length);
     }

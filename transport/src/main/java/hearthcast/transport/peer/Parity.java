@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * fall on distinct places.
  */
 record Parity(int from, int to, byte[] folded) {
-    /** The least, and the only one that a home before 0.5.0 reads. Such a home is sent no longer slice. */
+    /** The least, which is that of a narrow route. */
     static final int WIDTH = Uplink.PACKET_DATA_BYTES;
 
     static final int MOST_BYTES = 20 * WIDTH;

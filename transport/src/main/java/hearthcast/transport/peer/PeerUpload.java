@@ -34,7 +34,7 @@ final class PeerUpload implements UploadBytes.Listener {
     private @Nullable UploadBytes bytes;
 
     private boolean wasSpent;
-    private boolean takesWide;
+    private boolean isPulled;
 
     /** The position of the slice that is to try a wide datagram on a narrow route, or -1. */
     private int triesWideAt = -1;
@@ -112,7 +112,7 @@ final class PeerUpload implements UploadBytes.Listener {
     void onPull(Pull pull) {
         long now = env.nowUs();
         limit = Math.max(limit, pull.limit());
-        takesWide = pull.readsShortHeaders();
+        isPulled = true;
         Flight.Arrival arrival = flight.onPull(pull, route(), now);
         requireNonNull(bytes).releaseBefore(flight.firstNeeded());
         Flight.Sent newest = arrival.newest();
@@ -234,7 +234,7 @@ final class PeerUpload implements UploadBytes.Listener {
         // Pieces of a manifest are no progress to a viewer, so it is not cut up.
         if (position < Manifest.BYTES) {
             return Manifest.BYTES;
-        } else if (takesWide
+        } else if (isPulled
                 && packetBytes == packetBytes()
                 && route().width.isTryDue(route().timeoutUs(), env.nowUs())) {
             triesWideAt = position;

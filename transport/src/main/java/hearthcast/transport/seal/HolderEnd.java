@@ -2,7 +2,6 @@ package hearthcast.transport.seal;
 
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Ticket;
-import hearthcast.protocol.transfer.Chunks;
 import java.nio.ByteBuffer;
 import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
@@ -45,7 +44,7 @@ public final class HolderEnd {
             return packet.open(sourceKey, seen);
         }
         SecretKey key =
-                LeaseKeys.fromSource(ticket.secret(), transfer(), packet.saltOrToken(), Chunks.mask(first, end));
+                LeaseKeys.fromSource(ticket.secret(), transfer(), packet.saltOrToken(), LeaseKeys.chunks(first, end));
         ReplayWindow window = new ReplayWindow();
         ByteBuffer body = packet.open(key, window);
         if (body != null && packet.kind().isData()) {

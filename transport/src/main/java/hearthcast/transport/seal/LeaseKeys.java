@@ -3,6 +3,7 @@ package hearthcast.transport.seal;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.transfer.Chunks;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -28,6 +29,11 @@ final class LeaseKeys {
 
     static SecretKey fromHolder(Key secret, long holderSalt) {
         return derive(secret, pair(holderSalt, 0), FROM_HOLDER);
+    }
+
+    /** A range's mask of chunks. One of parity has none, and gets a number with a gap in its bits, which no mask has. */
+    static int chunks(int first, int end) {
+        return end <= Chunks.COUNT ? Chunks.mask(first, end) : first << 16 | end << 8 | 0b101;
     }
 
     /** The mask of chunks is bound in, since a source may start before it has heard what the holder asks for. */

@@ -11,24 +11,16 @@ import java.nio.ByteBuffer;
  * @param receivedUs when the largest arrived, on the holder's clock
  * @param heldUs how long ago that was
  * @param limit the source may send bytes up to this offset
- * @param readsShortHeaders and so wide packets too, and parity of any width
  */
-public record Pull(
-        int largest, long recent, long older, long receivedUs, int heldUs, int limit, boolean readsShortHeaders) {
-    /** Without the byte of flags, which a home before 0.5.0 neither sends nor reads. */
-    static final int LEAST_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
+public record Pull(int largest, long recent, long older, long receivedUs, int heldUs, int limit) {
+    /** With the byte of flags at its end. */
+    static final int LEAST_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES + 1;
 
+    /** A box of 0.6.0 sends short headers and wide packets only after this flag. */
     private static final byte SHORT_HEADERS = 1;
 
     public static Pull read(ByteBuffer body) {
-        return new Pull(
-                body.getInt(),
-                body.getLong(),
-                body.getLong(),
-                body.getLong(),
-                body.getInt(),
-                body.getInt(),
-                body.hasRemaining() && (body.get() & SHORT_HEADERS) != 0);
+        return new Pull(body.getInt(), body.getLong(), body.getLong(), body.getLong(), body.getInt(), body.getInt());
     }
 
     public boolean covers(int number) {
@@ -42,6 +34,6 @@ public record Pull(
                 .putLong(receivedUs)
                 .putInt(heldUs)
                 .putInt(limit)
-                .put(readsShortHeaders ? SHORT_HEADERS : 0);
+                .put(SHORT_HEADERS);
     }
 }

@@ -37,6 +37,6 @@ final class ReplayWindow {
     }
 
     Pull toPull(long receivedUs, int heldUs, int limit) {
-        return new Pull(largest, recent, older, receivedUs, heldUs, limit, true);
+        return new Pull(largest, recent, older, receivedUs, heldUs, limit);
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.transport.seal;
 
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.transport.media.Slice;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ public final class SourceEnd {
         this.ask = ask;
         this.holderKey = holderKey;
         this.seen = seen;
-        this.sealer = new Sealer(ask.ticket, transfer, Chunks.mask(ask.first, ask.end));
+        this.sealer = new Sealer(ask.ticket, transfer, LeaseKeys.chunks(ask.first, ask.end));
     }
 
     /** Null unless the packet opens a transfer, with a genuine ticket, under that ticket's secret. */
@@ -44,7 +45,9 @@ public final class SourceEnd {
             return null;
         }
         Ask ask = new Ask(ticket.withSecret(secret.key()), body.get(), body.get(), secret.provenAddress());
-        return ask.first >= 0 && ask.first < ask.end && ask.end <= Chunks.COUNT
+        return ask.first >= 0
+                        && ask.first < ask.end
+                        && ask.end <= (ticket.isCentral() || ask.first < Chunks.COUNT ? Chunks.COUNT : Pieces.COUNT)
                 ? new SourceEnd(ask, packet.transfer(), holderKey, seen)
                 : null;
     }
@@ -68,13 +71,10 @@ public final class SourceEnd {
         return packet.kind().isFromHolder() ? packet.open(holderKey, seen) : null;
     }
 
-    /** Takes the body of a pull. Its sender has the salt, so headers are short from now on if it reads those. */
+    /** Takes the body of a pull. Its sender has the salt, so headers are short from now on. */
     public Pull onPull(ByteBuffer body) {
-        Pull pull = Pull.read(body);
-        if (pull.readsShortHeaders()) {
-            sealer.beBrief();
-        }
-        return pull;
+        sealer.beBrief();
+        return Pull.read(body);
     }
 
     /** What the next packet adds to the data that it carries. */

@@ -12,13 +12,19 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.transfer.Assembly;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Transfer;
 import hearthcast.protocol.transfer.Transfer.End;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -141,12 +147,13 @@ class AssemblyTest {
 
     @Property(seed = "4", tries = 300)
     void whateverParsesIsWrittenBackTheSame(
-            @ForAll @Size(Manifest.BYTES) byte[] noise, @ForAll @IntRange(max = 3) int kind, @ForAll boolean isBlank) {
+            @ForAll @Size(Manifest.BYTES) byte[] noise, @ForAll @IntRange(max = 4) int kind, @ForAll boolean isBlank) {
         ByteBuffer head = ByteBuffer.wrap(noise.clone()).put(new byte[] {'H', 'C', 'M', (byte) kind});
         head.put(12, (byte) 0).put(32, new byte[isBlank ? Nonce.BYTES : 0]);
         Manifest parsed = Manifest.parse(head.array());
 
-        assertThat(parsed != null).isEqualTo(kind == 1 || (kind == 2 && (head.getLong(32) | head.getLong(40)) != 0));
+        assertThat(parsed != null)
+                .isEqualTo(kind == 1 || ((kind == 2 || kind == 3) && (head.getLong(32) | head.getLong(40)) != 0));
         assertThat(parsed == null || Manifest.stateTheSame(parsed.unsigned(), head.array()))
                 .isTrue();
     }
@@ -186,8 +193,88 @@ class AssemblyTest {
     void aSegmentOverTheLimitIsNeitherSignedNorParsed() {
         assertThatThrownBy(() -> STRANGER.sign(KEY, new byte[Manifest.MAX_SEGMENT_BYTES + 1]))
                 .isInstanceOf(BadInput.class);
-        Manifest huge = new Manifest(KEY, Nonce.NONE, Manifest.MAX_SEGMENT_BYTES + 1, new byte[32], new byte[512]);
+        Manifest huge =
+                new Manifest(KEY, Nonce.NONE, Manifest.MAX_SEGMENT_BYTES + 1, new byte[32], new byte[512], false);
         assertThat(Manifest.parse(huge.unsigned())).isNull();
+    }
+
+    @Property(seed = "4", tries = 150)
+    void anyEightSliversGiveTheSegmentAndEveryOtherSliver(@ForAll @IntRange(max = 5_000) int size, @ForAll long seed) {
+        Segment segment = coded(size);
+        List<Integer> firsts =
+                IntStream.range(0, 16).mapToObj(sliver -> 4 * sliver).collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(firsts, new Random(seed));
+        Assembly assembly = assembly();
+
+        for (int first : firsts.subList(0, 8)) {
+            assertThatThrownBy(assembly::segment).isInstanceOf(IllegalStateException.class);
+            assertThat(fetch(assembly, first, first + 4).send(body(segment, first, first + 4)).ends)
+                    .containsExactly(End.COMPLETE);
+            assertThat(assembly.part(first, first + 4).content()).isEqualTo(pieces(segment, first, first + 4));
+        }
+
+        assertThat(assembly.segment().content()).isEqualTo(segment.content());
+        int other = firsts.getLast();
+        assertThat(assembly.part(other, other + 4).content()).isEqualTo(pieces(segment, other, other + 4));
+    }
+
+    @Property(seed = "5", tries = 300)
+    void aFlippedBitInParityOrItsProofIsCaughtInThatPiece(
+            @ForAll @IntRange(max = 719) int at, @ForAll @IntRange(max = 7) int bit) {
+        byte[] body = body(coded(3_200), 40, 44);
+        body[Manifest.BYTES + at] ^= (byte) (1 << bit);
+
+        Peer liar = fetch(assembly(), 40, 44).send(body);
+
+        assertThat(liar.ends).containsExactly(End.CORRUPT);
+        assertThat(liar.transfer.verifiedChunks()).isEqualTo(at / Pieces.parityBytes(3_200));
+    }
+
+    @Example
+    void parityPassesOnlyInItsOwnPlaceAndUnderAManifestThatVouchesForIt() {
+        Segment segment = coded(3_200);
+
+        assertThat(fetch(assembly(), 36, 40).send(body(segment, 40, 44)).ends).containsExactly(End.CORRUPT);
+        assertThat(fetch(assembly(), 40, 44).send(body(segment(KEY, FIRST, 3_200), 40, 44)).ends)
+                .containsExactly(End.CORRUPT);
+    }
+
+    @Example
+    void whatIsDecodedMustMatchTheManifestEvenIfTheParityWasSigned() {
+        Segment segment = coded(3_200);
+        byte[] other = new byte[3_200];
+        Manifest mixed = Objects.requireNonNull(Manifest.parse(segment.manifest()));
+        System.arraycopy(ParityTree.root(other), 0, mixed.chunkHashes(), 480, 32);
+        byte[] signed = TestSegments.SIGNER.sign(mixed);
+        Assembly assembly = assembly();
+
+        fetch(assembly, 0, 28).send(body(new Segment(signed, segment.content()), 0, 28));
+        Peer last = fetch(assembly, 32, 36).send(body(new Segment(signed, other), 32, 36));
+
+        assertThat(last.ends).containsExactly(End.CORRUPT);
+        assertThatThrownBy(assembly::segment).isInstanceOf(IllegalStateException.class);
+    }
+
+    /** Signed manifests outlive the library's version. These are 1/8 and 1/9 in GF(256) under the polynomial 0x11d. */
+    @Example
+    void theCodeIsPinned() {
+        byte[] content = new byte[32];
+        content[0] = 1;
+
+        assertThat(ParityTree.pieces(content, 32, 33)).startsWith(0xad);
+        assertThat(ParityTree.pieces(content, 36, 37)).startsWith(0x9d);
+    }
+
+    private Segment coded(int size) {
+        listed = FIRST;
+        return TestSegments.SIGNER.sign(KEY, FIRST, segment(KEY, FIRST, size).content(), true);
+    }
+
+    private static byte[] pieces(Segment segment, int first, int end) {
+        byte[] content = segment.content();
+        return first >= Chunks.COUNT
+                ? ParityTree.pieces(content, first, end)
+                : Arrays.copyOfRange(content, Chunks.offset(content.length, first), Chunks.offset(content.length, end));
     }
 
     private Assembly assembly() {
@@ -203,11 +290,6 @@ class AssemblyTest {
     }
 
     private static byte[] body(Segment segment, int first, int end) {
-        int from = Chunks.offset(segment.content().length, first);
-        int length = Chunks.offset(segment.content().length, end) - from;
-        return ByteBuffer.allocate(Manifest.BYTES + length)
-                .put(segment.manifest())
-                .put(segment.content(), from, length)
-                .array();
+        return SegmentCodec.encode(List.of(new Segment(segment.manifest(), pieces(segment, first, end))));
     }
 }

@@ -137,26 +137,6 @@ class LoopTest {
     }
 
     @Test
-    @EnabledOnOs(OS.LINUX)
-    void aSocketOnAllAddressesCanAnswerFromAChosenOne() throws Exception {
-        MessageVector out = new MessageVector();
-        try (Loop loop = new Loop("test", failures::add)) {
-            NativeUdp server = NativeUdp.bind(Addresses.ANY, false);
-            assumeTrue(server.ipv6(), "this host has no IPv6");
-            DatagramSocket client = DatagramSocket.bind(loop, Addresses.LOOPBACK);
-            BlockingQueue<Long> senders = new LinkedBlockingQueue<>();
-            loop.run(() -> client.receive((_, _, from) -> senders.add(from)));
-            long chosen = Address.of(0x7f000009, Address.port(server.address()));
-
-            out.sendFrom(chosen);
-            out.put(0, client.address(), new UnsafeBuffer(new byte[1]), 1);
-            out.send(server.socket().intValue(), 1);
-            server.socket().close();
-            assertThat(OriginRig.next(senders)).isEqualTo(chosen);
-        }
-    }
-
-    @Test
     void aTakenPortIsBadInputAndIsFreeAgainOnceTheLoopCloses() {
         long address;
         try (Loop loop = new Loop("test", failures::add)) {

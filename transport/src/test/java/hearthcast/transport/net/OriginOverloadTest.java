@@ -110,7 +110,9 @@ class OriginOverloadTest {
         }
     }
 
+    /** Its hundred requests must be out in 0.8 s, of which it pauses for 0.5, and busy neighbours slow even a core of its own. */
     @Test
+    @Tag("whole-machine")
     void aQueueThatTheCapExplainsTurnsNobodyAway() {
         try (OriginRig rig = new OriginRig(true, 2, 1_000, 100_000, _ -> {})) {
             rig.segments.put(KEY, segment(KEY, SEGMENT_BYTES));

@@ -105,6 +105,22 @@ class PeerCongestionTest {
         assertThat(householdsShareBeside(liar, limited)).isGreaterThan(0.8);
     }
 
+    @Test
+    void oneThatDelaysPacketsIsStillHeldToTheLimitAndHidesNoMoreThanItAdds() {
+        Street limited = new Street(LINE, 16 * MBPS);
+        Host far = limited.viewer(20_000);
+        far.padsQueueToUs = 200_000;
+        far.play(LEASE, FOREVER);
+        far.play(LEASE + 1, FOREVER);
+        limited.run(20 * SECOND);
+        assertThat(far.playedBytes).isBetween(10L * 16 * MBPS, 20L * 16 * MBPS);
+
+        Street other = new Street(LINE, 16 * MBPS);
+        Host near = other.viewer(20_000);
+        near.padsQueueToUs = 50_000;
+        assertThat(householdsShareBeside(near, other)).isGreaterThan(0.8);
+    }
+
     /** At these distances the ceiling ends the liar's heavy losses before they have lasted a second. */
     @ParameterizedTest
     @ValueSource(ints = {20_700, 23_500, 26_300})

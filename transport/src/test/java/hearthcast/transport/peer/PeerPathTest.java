@@ -13,7 +13,6 @@ import hearthcast.protocol.transfer.Transfer.End;
 import hearthcast.transport.peer.Street.Datagram;
 import hearthcast.transport.peer.Street.Fetch;
 import hearthcast.transport.peer.Street.Host;
-import hearthcast.transport.seal.Forger;
 import hearthcast.transport.seal.Packet;
 import hearthcast.transport.seal.PacketKind;
 import java.util.ArrayList;
@@ -107,32 +106,6 @@ class PeerPathTest {
         holder.fetch(BYTES);
         changing.run(SECOND);
         assertThat(tapped).filteredOn(PeerPathTest::isWide).hasSizeGreaterThan(100);
-    }
-
-    @Test
-    void aHolderOfAnOlderReleaseIsSentOnlyWhatItReads() {
-        Forger old = Forger.holder(viewer.ticket(BYTES));
-        street.box.hear(new Datagram(
-                viewer.address, BOX, old.seal(PacketKind.OPEN, body -> body.put(new byte[] {0, 32}))));
-        for (int pull = 0; pull < 100; pull++) {
-            street.run(10_000);
-            long arrived = pull == 5 ? ~2L : -1L;
-            street.box.hear(new Datagram(
-                    viewer.address,
-                    BOX,
-                    old.seal(
-                            PacketKind.PULL,
-                            body -> body.putInt(tapped.size() - 1)
-                                    .putLong(arrived)
-                                    .putLong(-1)
-                                    .putLong(street.nowUs)
-                                    .putInt(0)
-                                    .putInt(BYTES))));
-        }
-
-        assertThat(bytes(tapped)).isGreaterThan(BYTES);
-        assertThat(tapped)
-                .allMatch(each -> !isWide(each) && new UnsafeBuffer(each.bytes()).getLong(0) == ~viewer.address);
     }
 
     @Test

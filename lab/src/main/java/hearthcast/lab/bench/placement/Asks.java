@@ -3,6 +3,7 @@ package hearthcast.lab.bench.placement;
 import hearthcast.core.catalog.Reel;
 import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.Outcome;
+import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ final class Asks {
         viewer.countedUs = fresh ? wire.nowUs() : viewer.countedUs;
         wire.outbound
                 .begin(ask)
+                .outsiders(Outsiders.SPARES)
                 .number(number)
                 .segment(viewer.segment)
                 .chunks(viewer.chunks)
@@ -112,6 +114,7 @@ final class Asks {
     void probe(AskingHome viewer) {
         wire.outbound
                 .begin(ask)
+                .outsiders(Outsiders.SPARES)
                 .number(++number)
                 .segment(viewer.segment)
                 .chunks(0)

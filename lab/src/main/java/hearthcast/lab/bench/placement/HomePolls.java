@@ -80,6 +80,9 @@ final class HomePolls {
                 0L,
                 counts,
                 List.of(),
+                List.of(),
+                Map.of(),
+                false,
                 List.of()));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);

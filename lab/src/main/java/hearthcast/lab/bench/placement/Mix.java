@@ -2,7 +2,7 @@ package hearthcast.lab.bench.placement;
 
 /**
  * What the scheduler is sent. Runs, changes of title, beats and relays follow from the protocol. The rest is given here
- * for each request, so that the datagrams add up to the simulator's; see docs/performance.md.
+ * for each request, so that the datagrams add up to the simulator's; see docs/internals/benchmarks.md.
  */
 public enum Mix {
     /** Asks alone, each for one box. Boxes need no notice, and are silent during a trial. */

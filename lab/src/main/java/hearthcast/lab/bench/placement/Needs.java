@@ -135,7 +135,11 @@ final class Needs {
                     field.startByUs(),
                     answer.lifeUs(),
                     field.mint());
-            Count fault = grants.fault(grant, new Key(field.key0(), field.key1()), field.open() != 0, ask.segment);
+            Count fault = grants.fault(
+                    grant,
+                    new Key(field.key0(), field.key1()),
+                    (field.open() & Fields.NEEDS_NO_PUNCH) != 0,
+                    ask.segment);
             wire.counts.increment(Count.GRANTS);
             if (fault != null) {
                 wire.counts.increment(fault);

@@ -44,7 +44,7 @@ public final class Lane extends Timeline {
     }
 
     /** The delay must be at least the window of the {@link Lanes}. */
-    void post(Lane to, long delayUs, Runnable task) {
+    public void post(Lane to, long delayUs, Runnable task) {
         if (to.number == number) {
             after(delayUs, task);
         } else {

@@ -7,6 +7,7 @@ import hearthcast.lab.world.Attachment;
 import hearthcast.lab.world.DatagramBudget;
 import hearthcast.lab.world.Goodput;
 import hearthcast.lab.world.World;
+import hearthcast.protocol.wire.ServerLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,6 +32,7 @@ public final class Network {
     private final List<Machine> machines = new ArrayList<>();
     private final List<BiPredicate<Machine, Machine>> cuts = new ArrayList<>();
     private @Nullable Weather weather;
+    private boolean isChargingServers;
 
     public Network(World world, Lanes lanes, IntFunction<Lane> laneOfHome) {
         this.world = world;
@@ -100,6 +102,11 @@ public final class Network {
         });
     }
 
+    /** Records servers' datagrams to homes as egress, with their headers. */
+    public void chargeServers() {
+        isChargingServers = true;
+    }
+
     public void setWeather(@Nullable Weather conditions) {
         weather = conditions;
     }
@@ -136,6 +143,9 @@ public final class Network {
         lane.datagrams++;
         Machine to = machineAt(address);
         long waitUs = takeTurn(from);
+        if (isChargingServers && !from.kind.isHome() && (to == null || to.kind.isHome()) && lane.nowUs() >= 0) {
+            lane.recorder().egress(lane.nowUs(), length + ServerLink.HEADER_BYTES);
+        }
         long source = from.send(address);
         if (waitUs == DatagramBudget.DROPPED || source == 0 || to == null || !passes(from, to) || drawLoss(lane)) {
             return;

@@ -5,6 +5,7 @@ import hearthcast.lab.world.UploadFault;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Transfer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
 
     /** The response's head and the signed manifest, which precede the chunks. */
     private static final long HEAD_BYTES = 711;
+
+    /** Parity is late by the time that it takes to decode, on a box with a fifth of the speed in journal/slivers.md. */
+    private static final int DECODED_BYTES_PER_US = 13;
 
     final Transfers transfers;
     final Machine source;
@@ -69,7 +73,7 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
             int end,
             Listener listener) {
         super(assembly.holder.machine.lane);
-        if (first < 0 || first >= end || end > Chunks.COUNT) {
+        if (first < 0 || first >= end || end > Pieces.COUNT) {
             throw new IllegalArgumentException("chunks " + first + " to " + end);
         }
         this.assembly = assembly;
@@ -90,7 +94,8 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
 
     void dial() {
         lane.transfers++;
-        long jitterUs = transfers.network.drawJitterUs(lane);
+        long jitterUs = transfers.network.drawJitterUs(lane)
+                + (first < Chunks.COUNT ? 0 : bytesBefore(end) / DECODED_BYTES_PER_US);
         if (jitterUs == 0) {
             pull();
         } else {

@@ -2,10 +2,12 @@ package hearthcast.lab.sim.net;
 
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.lab.record.Measure;
+import hearthcast.lab.record.Recorder;
 import hearthcast.lab.world.Unanswered;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Assembly;
 import hearthcast.protocol.transfer.Chunks;
+import hearthcast.protocol.transfer.Pieces;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Transfer;
 
@@ -19,7 +21,7 @@ final class TokenAssembly implements Assembly {
     final long segment;
     final int segmentBytes;
     private final long startedUs;
-    private int kept;
+    private long kept;
     private long token;
 
     TokenAssembly(Transfers transfers, Incarnation holder, long segment) {
@@ -43,6 +45,7 @@ final class TokenAssembly implements Assembly {
 
     @Override
     public Segment segment() {
+        decode();
         if (holder.machine.kind == Machine.Kind.BOX) {
             requireVerified(0, Chunks.COUNT);
         }
@@ -51,13 +54,21 @@ final class TokenAssembly implements Assembly {
 
     @Override
     public Segment part(int first, int end) {
+        decode();
         requireVerified(first, end);
         int bytes = Chunks.offset(segmentBytes, end) - Chunks.offset(segmentBytes, first);
         return new Segment(Tokens.part(segment, first, end), transfers.blankPart(bytes));
     }
 
+    /** Enough pieces give all the others. */
+    private void decode() {
+        for (long rest = Pieces.lackedBy(kept) == 0 ? ~kept : 0; rest != 0; rest &= rest - 1) {
+            offer(Pieces.first(rest), Tokens.chunk(segment, Pieces.first(rest)));
+        }
+    }
+
     private void requireVerified(int first, int end) {
-        if ((Chunks.mask(first, end) & ~kept) != 0) {
+        if ((Pieces.mask(first, end) & ~kept) != 0) {
             throw new IllegalStateException("chunks " + first + " to " + end + " of " + SegmentKey.format(segment)
                     + " were taken before they were verified");
         }
@@ -68,14 +79,21 @@ final class TokenAssembly implements Assembly {
         if (word != Tokens.chunk(segment, chunk)) {
             return false;
         }
-        if ((kept & 1 << chunk) == 0) {
-            kept |= 1 << chunk;
-            token += word;
+        if ((kept & 1L << chunk) == 0) {
+            kept |= 1L << chunk;
+            token += chunk < Chunks.COUNT ? word : 0;
         }
         return true;
     }
 
     void countReceived(int bytes, Machine source) {
+        if (source.kind.isHome()) {
+            Recorder recorder = holder.machine.lane.recorder();
+            recorder.count(Measure.PEER_BYTES, holder.machine.region, startedUs, bytes);
+            if (transfers.world.providers().differ(source.number, holder.machine.number)) {
+                recorder.count(Measure.CROSS_ISP_BYTES, holder.machine.region, startedUs, bytes);
+            }
+        }
         if (source.kind.isHome() && source.region != holder.machine.region) {
             holder.machine.lane.recorder().count(Measure.CROSS_REGION_BYTES, holder.machine.region, startedUs, bytes);
         }

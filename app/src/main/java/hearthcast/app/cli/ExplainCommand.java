@@ -1,0 +1,104 @@
+package hearthcast.app.cli;
+
+import hearthcast.BadInput;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerSurvey;
+import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.directory.DirectoryFetcher;
+import hearthcast.client.directory.Listing;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.scheduler.BoxReport;
+import hearthcast.core.scheduler.TitleReport;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.server.control.ControlClient;
+import hearthcast.server.control.Explanation;
+import hearthcast.server.control.FleetHealth;
+import hearthcast.server.origin.StalledChannels;
+import hearthcast.server.origin.StalledChannels.Frozen;
+import hearthcast.server.origin.TitleFaults;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Like {@code status}, it needs no quorum of control. */
+@Command(name = "explain", description = "Says why a title is being refused, or why a box is getting no work.")
+public final class ExplainCommand extends OperatorCommand {
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+    @Option(names = "--title", paramLabel = "NAME", description = "The title to explain.")
+    @Nullable
+    String name;
+
+    @Option(names = "--box", paramLabel = "ID", description = "The box to explain, as in `ledger export`.")
+    @Nullable
+    Long box;
+
+    @Override
+    int run(ClusterDir cluster, ControlClient control) throws IOException {
+        if ((name == null) == (box == null)) {
+            throw new BadInput("give either --title or --box");
+        }
+        try (AdminClient client = AdminClient.operator(cluster)) {
+            Listing listing = new DirectoryFetcher(client, cluster.trust())
+                    .newestAmong(ServerSurvey.of(client, cluster.spec().servers(), TIMEOUT));
+            if (listing == null) {
+                throw new IOException("no server has a directory; see `hearthcast status`");
+            }
+            if (name != null) {
+                explainTitle(client, listing, name);
+            } else if (box != null) {
+                explainBox(client, listing, box);
+            }
+        }
+        return DONE;
+    }
+
+    private void explainTitle(AdminClient client, Listing listing, String wanted) {
+        Title title = listing.titleNamed(TitleNames.in(listing, wanted));
+        if (title == null) {
+            say("No title named '" + wanted + "' is published, so every request for it is refused.");
+            return;
+        }
+        say("%s is %s, with id %d.".formatted(title.name(), title.live() ? "live" : "on demand", title.id()));
+        List<Frozen> frozen = StalledChannels.ask(
+                        client,
+                        title.live() ? listing.settings().spec().origins() : List.of(),
+                        title.live() ? listing.settings().spec().origins() : List.of(),
+                        TIMEOUT)
+                .stream()
+                .filter(channel -> channel.id() == title.id())
+                .toList();
+        frozen.forEach(channel -> say(channel.sentence()));
+        List<String> faults = TitleFaults.ask(client, listing.settings().spec().origins(), title.id(), TIMEOUT);
+        faults.forEach(this::say);
+        for (RegionSpec region : listing.settings().spec().regions()) {
+            say("Region " + region.name() + ":");
+            List<TitleReport> reports = ask(client, region, "/explain/title?id=" + title.id(), TitleReport[].class);
+            FleetHealth fleet = FleetHealth.of(region, ServerSurvey.of(client, region.schedulers(), TIMEOUT));
+            Explanation.ofTitle(title, !frozen.isEmpty() || !faults.isEmpty(), listing.settings(), reports, fleet)
+                    .forEach(line -> say("  " + line));
+        }
+    }
+
+    private void explainBox(AdminClient client, Listing listing, long id) {
+        listing.settings().spec().checkHome(id);
+        RegionSpec region = listing.settings().spec().regions().get(HomeId.region(id));
+        say("Box %d is in region %s and ledger group %d.".formatted(id, region.name(), HomeId.ledgerGroup(id)));
+        List<BoxReport> reports = ask(client, region, "/explain/box?id=" + id, BoxReport[].class);
+        Explanation.ofBox(id, listing.settings(), reports).forEach(line -> say("  " + line));
+    }
+
+    private <T> List<T> ask(AdminClient client, RegionSpec region, String path, Class<T[]> type) {
+        ServerSurvey<T[]> survey = ServerSurvey.of(client, region.schedulers(), TIMEOUT, path, type);
+        region.schedulers().stream()
+                .filter(survey.failures()::containsKey)
+                .forEach(down -> say("  " + down.name() + " does not answer: "
+                        + survey.failures().get(down)));
+        return survey.answers().values().stream().flatMap(Arrays::stream).toList();
+    }
+}

@@ -1,0 +1,50 @@
+# Second reading of 0.7.0: changed tests, and what cannot be fixed
+
+A model that wrote none of the changes read them, from 15487fba to 696d9992, and ran nothing.
+
+## Tests
+
+Those that only moved, follow an interface or gained assertions are left out.
+
+| Test | Verdict | Why |
+|---|---|---|
+| The case `cut_control_enrols_past_cap` | **Deleted without a pass** | By its author's account it now stops at "too little load", and its cut misses reservations, which go by UDP. The case that cuts those held once, and is not in the repository. `ReservedRepliesTest`, which replaces `DuesTest`, trusts servers' own counts, and `ReservedEgressTest` is a model. Reports of play are still answered with no limiter. |
+| `HandoverTest`: the recording after a leap, and the standby that ends it | **Weaker** | They demanded the second encoder's segments from 0, and now pass without its 0 to 38. That fits a story in which no time passes. But how much is fetched is one host's calendar less another's (`Leap.hiddenMs`), so a successor whose calendar is behind silently drops what was on air. The remake covered that; a rerun now refuses. `WholeEventTest` has one calendar. |
+| `HandoverTest.aRerunFinishesARemakeWhosePublisherDied` | **Deleted, though its code stays** | Nothing kills a remake now, or mends a recording that 0.6.0 marked `leapt`. The three other tests of remakes are as strict, by another route. |
+| `ClonesTest.noLeaseIsPaidTwiceWhenThereAreMoreStarts...` | **Workload changed** | One more draw shifts every claim of its seed. Derive the first tick from the seed, as `CloneStory` does. |
+| `CloneStory` | As strict, with a gap | Its clock runs 150 minutes at most, so no start ages out across a restore or a close. |
+| `OldDirectoryTest`, a revoked home after a restart | Weaker, as planned | At 103 s the grant has expired, so it would pass on 0.6.0, or with no revocation. `ForgottenGrantsTest` and `RevokeCommandTest` show the fix: the command waits. It misses a scheduler that was just removed. |
+| `RecordingsTest`, a lost rest | Asks less, as planned | "Unfinished" with 200, where it demanded ill health. The 6 s after a cut are unchanged, and left the README too. |
+| `OpenTitleTest`, a hidden channel; `PlayedTest`, an unread report | Ask less, as planned | Ten minutes for 32 s, with both bounds checked; 1,000 bytes "unconfirmed", exactly once. |
+| `SuccessionTest`, mirrors; `StandbyTest`, late growth; `ClonesTest`, two clones | Not fixes | They, and `StandingBackTest`, keep what is guaranteed. The README still says what is not. |
+| `LongEventTest`, `LiveAdsTest`, `LongPastTest`, `LiveTimelineTest`, `EncodersCountsTest`, `CrashedEventTest`, a running leap in `HandoverTest` | Fixed; stricter | The same stories demand the start. Tests of sliding went with the limit. |
+| `MessagesTest`, `SourceSecretsTest`, `TotalsTest`, `NewerBackupTest`, `SecondRestoreTest`, two standbys, a receipt behind later starts | Fixed | The marks went, and the assertions stayed or grew. Control's own rule for standbys has a test too. |
+| `StretchesTest`, `RetiringOriginsTest` | Fixed by refusal | The old answer follows migration; no share at all without `--stopped`. |
+| `PlacementUnderCapTest` | Fixed; stricter | The same crowd and cut, under a tenth of the share, and every second is checked. Removal of a shard is now only a cleared map. |
+| `RestoreRecoverTest`, `RejoinTest` | Rightly replaced | The old story was the loss. The final checks are the same. |
+| `LiveCdnTest`, `LedgerClusterTest`, `InForceTest`, `TwoOrigins`, `ControlStateTest`, `PilotTest`, `ShelfTest`, `PlayerPageTest`, the directory's tests | As strict | Limits and checks are the same, or follow the design: 480 more requests for 480 more segments. One directory test checks a size for the bytes. The cause given for `InForceTest`'s failure was not reproduced. |
+| `DrillTest` | Same limits | The full drill has the machine while its viewers watch. The others have nine cores, and had all. |
+| Tests of homes, origins and publishers before 0.6.0; `DuesBurstTest`, `PlacementEgressTest`, one of `LoopTest` | Went with their code | Refusals by name and `ReturnAddressesTest` replace them. Drills now count all placement. |
+| The case `starved_box_answers_late` | **Probably stale** | It uses nice 10, where even the old build has held. The new one held once at nice 15, and fails at 19. |
+
+## Arguments
+
+| Argument | Verdict | Why |
+|---|---|---|
+| A message like ciphertext | **Holds only in part** | `SealedSizes` passes any size of 4 KiB or more, even one that fits no whole packets, as about 11 in 12 do not. One such answer also switches off the rules of packets and duration for its rendition. |
+| A file grows late | Holds; **can be narrowed** | Any wait can be outlasted. But a packager that is late every time loses an end every time, and staying further behind was not tried. |
+| An unknown origin, with emptied witnesses | **Can be narrowed** | Count them as silent. The cap can be passed, and the README has no line. |
+| Seven days | Holds; **worse in one case** | Bounded memory must forget. But a quiet group kept eight starts for good, and now three. `AgeingTest` keeps the guarantee. |
+| Clones' first overlap | Holds | Each sees what a lone box sees. Clones that start together could be caught, and are not. The README omits that it can last for good, as with an unreadable receipt file. |
+| Mirrors hide a segment | Holds; narrowed | Two sources give the same answers. A takeover's first listing could get the extra looks too. |
+| A folder as a token | Holds | Only the operator knows. `SourceSecretsTest` keeps `--secret`. |
+| Two blind restores and a wrong calendar | Holds | Two histories give the same bytes. `RestoreOrderTest` keeps one result for every order. |
+| Part of an event; played bytes; segments that only lost disks had | Hold; **no README line** | Nothing is left to tell by. The first two now state the doubt, with tests. |
+| Three blank disks found a new group | Holds within the group; no README line | Servers outside it might remember that it has run. That was not weighed. |
+| A long range; a starved gateway | Hold; narrowed | HTTP cannot refuse after a head, and a stopped process cannot answer. `GatewayLimitsTest` and `RunQueueTest` keep the rest. |
+| A liar's 30 slots | Holds | Twelve cost honest homes, and a liar can enrol twice. `LiarsTest` keeps 30. |
+| A liar's delays | No promise, but not impossible | An echo from a server is untried. It is rightly still a known issue, with a test of the limit. |
+| False alarms from one liar or three networks; no word through shut ports | Hold; no README line | One liar looks like the only honest witness. `JudgeTest` keeps that no word stops an origin that serves, or the last. |
+
+**Not read:** most of the product's changes; most new tests and their models, among them `ControlHistory`, `EgressWorld` and `HomesModel`; `JudgeTest`, `RunQueueTest` and `ReturnAddressesTest` beyond their names;
+the stored fixtures; the new test runner. Test methods were compared one by one, but their shared set-up only in part. Figures from runs are their authors'.

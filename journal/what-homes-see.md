@@ -1,0 +1,106 @@
+# Health is what homes see
+
+**Problem.** `status` asked servers how they were, and servers could only speak of each other. Four faults passed it, each reproduced on real processes at 0.6.0:
+
+| Fault | Got | `status` |
+|---|---|---|
+| Answers leave from another address than was asked | 3 of 3 segments refused | 0 |
+| The ledger's ports are shut to homes | Nothing credited in 200 s | 0 |
+| Each sync takes 3 s under the ledger | 0 receipts answered in 60 s, 566 waiting | 0 |
+| One origin of three is shut to homes | 36 Mbps sent, against 48 | 0 |
+
+A check for each would miss the next one. Only homes know, in all four.
+
+## What carries the word
+
+A word is one number: a service, a server, whether it failed, and how long ago. A message has up to twelve.
+
+| Carrier | Verdict |
+|---|---|
+| A box's beat | **Used.** Idle boxes send nothing else, and the shard has checked the address. |
+| An ask | Not used. Its source address can be forged, which would give one liar any number of networks. |
+| The report of played bytes, over TCP | **Used.** Viewers send it anyway. With UDP shut there is no datagram to carry the complaint, so datagrams alone cannot do. A home that has nothing played to report makes a call only when a complaint changes. Viewing figures can be a further field of it. |
+| The poll by which a home that cannot enrol looks for control | **Used,** with the token's hash, since that home has no key |
+| `status` tries each port itself | Not built. It runs inside the operator's network, where the ports are open. |
+
+So each of a scheduler's two ports is reported on through the other. If both are shut at every scheduler, nobody hears.
+
+## Who judges
+
+| Option | Verdict |
+|---|---|
+| Each scheduler, added up by whoever looks | A liar speaks at every scheduler and counts that often. The rule would be written three times: in Java, in the page and in the alerts. |
+| The accused server, told by schedulers | Liars could make that cost origins times schedulers. No origin can know that it is not the last. |
+| **Control's leader** | One rule, and it already decides which origins are absent. It asks eight schedulers a round for at most 10,240 voices each, and reads a server only while it is blamed. `status` fails anyway while there is no leader. |
+
+A scheduler keeps the 128 networks with the lowest salted hashes. For a beat from any other, a shard pays one hash and one comparison. A limit on the rate of words would have let liars use it up.
+
+## What the model found
+
+`JudgeTest` runs the real homes' notes, samples and judge against a modelled cluster. It failed twice on the first design, and thinking about its cases found two more faults.
+
+| Fault | Change |
+|---|---|
+| Two outages of the homes' own lines, 30 s apart, blamed two origins for 38% and 26% of their homes | A connection clears an origin unless something else answered while its request was due |
+| An origin that takes connections and sends nothing was held back for 2% of the time. A retest wiped the request that was still open. | A retest waits until the request has become a miss |
+| A home behind a firewall tries every origin, so it alone speaks of the idle ones, and could have had them held back | A home that all of a kind fail counts only if most are like it |
+| Homes without UDP retry all night, while content ones say nothing | A home speaks only while it starts, plays or lends, and only of what it needed in the last minute |
+
+A review found two more, which the model then showed on 8 seeds of 8. Neither fix was run on real processes.
+Idle boxes held all 16 places of their network, so its frozen viewers went unheard. Now homes that play, fetch, earn or enrol each have 16 places of their own, and the network still has one vote.
+One liar's tiny uploads at one origin made a busy one look idle. Now it must be as far behind in bytes too, unless it starts no upload. Bytes are compared between origins, since a slow one may fill a small share.
+
+A grace after each restart would have had to be 95 s, the life of a complaint. Instead a word has its age, and counts only if the judge saw the server at work by then.
+
+## Refusals
+
+I guessed that a frozen player shows as refusals in the core. With four hls.js players under a cap of 4 Mbps, three froze for 30 to 45 s. The core had refused each only once or twice, since it keeps
+trying after the gateway has given up, and `status` passed. So the gateway's 503s count too. In the next run all four froze, and `status` failed from 20 s later until three played again.
+Without a fallback the players stepped down, none froze, and `status` passed.
+
+## Giving a share back
+
+An origin without a share gets no passes, so the evidence against it ends. A timer alone would leave `status` failing for minutes after the cure. A bare connection alone passes an origin whose packets are lost later.
+So both are used: homes retest at the pace of their reports, which does not grow with the fleet, and each relapse doubles the least wait.
+
+Control only marks the origin as standing back. The share moves by the same cut, confirmation and lease as ever.
+
+## An origin that trickles
+
+To a home it looks like its own thin line, and to the origin like thin lines of all its homes. Only a comparison tells, so a viewer that crawls at an origin with room tries up to two more.
+It keeps away if one is twice as fast, and says so if one is four times as fast. Control then treats the origin like a hidden one.
+
+One origin of three had a tenth of the line that its homes needed. Before, 16 and 26 requests of about 580 were refused from 20 s into the fault, and `status` passed. Now none was: the origin sent nothing, and `status` named it.
+The mark of 2% downgraded was missed, with 4% and 16%, at a load of 227 on 32 cores. Those downgrades fell on 18 of the 24 homes, after all had left the slow origin.
+A second run, at a load of 130 to 220, downgraded 2 of 618 and refused 1, so it missed too. With a third of the line, at a load of up to 590, 5 of 863 were refused and half were downgraded. None ran on a quiet machine.
+
+## The floating address
+
+The source was chosen once, at the start. Looking again every second would mend that trigger, but not a cloud's NAT to a second private address, which no setting names.
+Now each datagram says where it arrived, and a byte for each of 16,384 hashes of peers remembers it, since notices and receipts' answers leave later. Its cost on a busy shard was not measured.
+
+## On real processes
+
+Two origins, four boxes and twelve viewers, all on one address, at a load of 80 to 300 on 32 cores. One run.
+
+| Shut to homes | Named after | Cleared after |
+|---|--:|--:|
+| One scheduler's UDP port | 42 s | 2 s |
+| Every shard's answers | 36 s | 3 s |
+| The ledger's answers | 75 s | 2 s |
+| One scheduler's TCP port | 50 s | 5 s |
+| Every scheduler's TCP port | 71 s | 1 s |
+| Every origin's answers | 17 s | 1 s |
+| One origin's answers | 27 s | 4 s |
+| Control's port | 88 s | 2 s |
+
+With one origin of three shut, the other two sent 51 Mbps, against 48 before.
+
+Nothing was found of a cluster with no homes, of a healthy one, while the homes' own lines were dead for 12 or 45 s, or in a rolling restart of all eleven servers.
+
+## What it cannot tell
+
+- A liar who blames an idle server that no other network needs looks just like the one box of a hidden ledger. It gets an alarm, and an idle origin's share goes to busy ones.
+- A liar who really fetches four times what an origin sends, from another, can still make it look idle, if no other network speaks for it.
+- Within one network there is only the majority of those that came first. A fault that hits a few homes of a single address is not named.
+- One hidden ledger replica of three, or one of control, harms nobody and is not named. Nor is a failure to renew keys.

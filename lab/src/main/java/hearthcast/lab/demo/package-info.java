@@ -1,5 +1,0 @@
-/** A whole cluster on one machine, as real processes, with a sample to watch. */
-@NullMarked
-package hearthcast.lab.demo;
-
-import org.jspecify.annotations.NullMarked;

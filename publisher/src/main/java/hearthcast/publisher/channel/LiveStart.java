@@ -1,0 +1,236 @@
+package hearthcast.publisher.channel;
+
+import hearthcast.BadInput;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.core.catalog.Title;
+import hearthcast.publisher.live.Adoption;
+import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.upload.Claim;
+import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.Superseded;
+import hearthcast.server.control.Predecessor;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a publisher that does not stand by. Its edition is always a new one, which ends any other publisher. If the
+ * channel is running, that edition carries its programme on from the last index, so players need not reload. A finished
+ * encoder that only repeats the channel's recording gets no edition, since it may list just a part of that. Nor does an
+ * unfinished one, until it has made a segment.
+ */
+final class LiveStart {
+    /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
+    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+
+    /** @param isClaimed whether its publisher has been shut out, and had written nothing but {@code newest} */
+    private record Running(Title title, TitleIndex index, Map<Integer, Long> newest, boolean isClaimed) {}
+
+    private final Destination destination;
+    private final String name;
+    private final InstantSource calendar;
+    private final Supplier<LiveStream> streams;
+    private final Consumer<String> notices;
+
+    private LiveStream stream;
+    private @Nullable Running running;
+    private boolean leaps;
+    private boolean hasSoughtRecording;
+    private @Nullable Recording recording;
+    /** Why nothing is known of what the recording has. */
+    private Pager.@Nullable Missing missingPage;
+
+    private boolean isLacking;
+    /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
+    private boolean finishesEvent;
+    /** Whether an origin that is out of reach may have the channel's end. */
+    private boolean isEndHidden;
+
+    LiveStart(
+            Destination destination,
+            String name,
+            InstantSource calendar,
+            LiveStream first,
+            Supplier<LiveStream> streams,
+            Consumer<String> notices) {
+        this.destination = destination;
+        this.name = name;
+        this.calendar = calendar;
+        this.stream = first;
+        this.streams = streams;
+        this.notices = notices;
+    }
+
+    static String waitsToReplace(String name) {
+        return name + " stays as it is until the encoder makes a segment";
+    }
+
+    LiveStream stream() {
+        return stream;
+    }
+
+    /** Call when {@link #stream} is ready. Whether it has only repeated the recording so far. If not, it may now be another stream. */
+    boolean repeatsRecording(long nowMs) throws IOException {
+        if (!hasSoughtRecording) {
+            recording = isEncoderRunning() ? null : findRecording();
+            hasSoughtRecording = true;
+        }
+        Recording last = recording;
+        if (last == null) {
+            return false;
+        }
+        if (missingPage != null && stream.source().hasEnded()) {
+            throw missingPage; // It may only be out of reach, and the encoder may list less than the recording has.
+        }
+        boolean repeats = !isEncoderRunning();
+        last.meet(stream.dropTaken());
+        if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
+            finishesEvent = last.isOfSameEvent();
+            if (!finishesEvent
+                    && (stream.source().hasUntaken() || stream.source().problem() != null)) {
+                throw new IOException("some of the encoder's files cannot be read, so it may have the event that "
+                        + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
+            }
+            repeats = finishesEvent && last.hasEnded();
+            isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination.store());
+            if (repeats && !isLacking && stream.isEnding(nowMs) && last.differsEarlier()) {
+                throw new BadInput("the encoder has the last segment of " + name
+                        + "'s recording, but others before it. To replace the recording, unpublish it first.");
+            }
+        }
+        if (!repeats) {
+            recording = null;
+            stream = streams.get();
+        }
+        return repeats;
+    }
+
+    /** The recording that it has repeated, if the encoder turns out to have all of that and more. */
+    @Nullable
+    Recording lackingRecording() {
+        return isLacking ? recording : null;
+    }
+
+    /** An encoder, or one of its streams, may have died without an end. */
+    private boolean isEncoderRunning() {
+        return !stream.source().hasEnded() && stream.source().isSeenToRun();
+    }
+
+    private @Nullable Recording findRecording() throws IOException {
+        Title title = destination.catalogue().currentNow(name);
+        if (title == null || !title.live()) {
+            return null;
+        }
+        TitleIndex head = LiveStream.readHead(destination, destination.store().newest(title.id()));
+        isEndHidden = stream.source().hasEnded()
+                && (head == null || !head.hasEnded())
+                && !destination.fence().isCurrentAtAllKeepers(title.id());
+        if (head == null
+                || !(head.hasEnded() || isAbandoned(head))
+                || !head.playlists().keySet().containsAll(stream.entries())) {
+            return null;
+        }
+        try {
+            return new Recording(title.id(), Pager.whole(head, title.id(), destination.store()::read));
+        } catch (Pager.Missing e) {
+            missingPage = e;
+            return new Recording(title.id(), head.with(Map.of(), Map.of(), Map.of(), Pages.NONE));
+        }
+    }
+
+    /** Call before anything that drops the channel's past. Nobody is waiting for an encoder that has finished. */
+    private void requireNoHiddenEnd() throws IOException {
+        if (isEndHidden && stream.source().hasEnded()) {
+            throw new IOException(
+                    "the encoder has finished, and an origin that is out of reach may have more of " + name
+                            + "'s recording than it lists. Start the origins and run this again, or unpublish it to start afresh.");
+        }
+    }
+
+    private boolean isAbandoned(TitleIndex index) {
+        return Leap.ageMs(index, calendar) > ABANDONED_AFTER.toMillis();
+    }
+
+    /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */
+    @Nullable
+    Title proceed(long nowMs) throws IOException {
+        Running from = running;
+        if (from == null) {
+            running = findRunning();
+            if (running != null) {
+                return adopt(running, nowMs);
+            }
+            requireNoHiddenEnd();
+            return stream.start(destination, name, nowMs);
+        }
+        Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
+        if (after == null) {
+            requireNoHiddenEnd();
+            leaps = true;
+            return adopt(from, nowMs);
+        }
+        notices.accept(name + " is running, so its players carry on; unpublish it first to start afresh");
+        stream.moveTo(destination.catalogue().newTitleId(name));
+        try {
+            return stream.start(destination, name, after, nowMs);
+        } catch (Superseded _) {
+            // A second seal could drive the same standby ahead of it again.
+            leaps = true;
+            return startOver();
+        }
+    }
+
+    private @Nullable Title startOver() {
+        running = null;
+        stream = streams.get();
+        return null;
+    }
+
+    /** Null if players may have had, or may yet get, other segments under the numbers that follow the adopted index. */
+    private @Nullable Predecessor ifNumbersAreFree(Running from) throws IOException {
+        int edition = from.title.id();
+        Predecessor alone = stream.source().wroteAdopted()
+                ? new Rivals(destination.fence()).ifLastWriter(edition, stream.adoptedTerm())
+                : null;
+        // A standby takes a claimed edition back if this start is slow.
+        if (alone != null
+                || !from.isClaimed
+                || !from.newest.equals(destination.store().newest(edition))) {
+            return alone;
+        }
+        Claim last = destination.fence().seal(edition);
+        return last != null && last.newest().equals(from.newest) ? new Predecessor(edition) : null;
+    }
+
+    /** Shuts out its publisher, if that can be done. */
+    private @Nullable Running findRunning() throws IOException {
+        Title title = destination.catalogue().currentNow(name);
+        Running seen = title == null || !title.live()
+                ? null
+                : read(title, destination.store().newest(title.id()), false);
+        Claim claim = seen == null ? null : destination.fence().claim(seen.title.id());
+        return seen == null || claim == null ? seen : read(seen.title, claim.newest(), true);
+    }
+
+    private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
+        TitleIndex head = LiveStream.readHead(destination, newest);
+        if (head == null || head.hasEnded() || (isAbandoned(head) && !finishesEvent)) {
+            return null;
+        }
+        TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
+        return stream.source().canFollow(index) ? new Running(title, index, newest, isClaimed) : null;
+    }
+
+    private @Nullable Title adopt(Running from, long nowMs) throws IOException {
+        long missedMs = Leap.ageMs(from.index, calendar);
+        stream = streams.get();
+        Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, false) : null);
+        stream.adopt(destination, from.title, adoption, from.newest, nowMs);
+        return null;
+    }
+}

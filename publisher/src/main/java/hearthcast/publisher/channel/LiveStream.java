@@ -1,0 +1,564 @@
+package hearthcast.publisher.channel;
+
+import hearthcast.BadInput;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.PlaylistLine;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import hearthcast.publisher.live.Adoption;
+import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.live.LiveTitle;
+import hearthcast.publisher.live.LiveTrack;
+import hearthcast.publisher.read.Input;
+import hearthcast.publisher.read.PlaylistReader;
+import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionPart;
+import hearthcast.publisher.upload.Superseded;
+import hearthcast.server.control.Predecessor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the manifests that an encoder keeps writing. Each change sends the new segments, then an index that lists
+ * them, so no manifest ever names a segment that the origin lacks. The caller supplies the time and calls
+ * {@link #poll} again and again, from one thread.
+ */
+public final class LiveStream {
+    /** Holds the end back for {@link #BREAK_MS} and the time that a restarted encoder needs for its first segment. */
+    public static final long USUAL_END = -1;
+
+    private static final long BREAK_MS = 10_000;
+
+    /** How long renditions that have not appeared are waited for, before players are offered the others. */
+    private static final long LADDER_PATIENCE_MS = 20_000;
+
+    /** Of a longer time between two looks at the source, the rest was spent paused or waiting for the origins. */
+    private static final long LONGEST_TRY_MS = 3_000;
+
+    private static final long TRIM_EVERY_MS = 30_000;
+
+    /** A programme's id is below this, so that any reader of JSON holds it exactly. */
+    private static final long PROGRAMMES = 1L << 53;
+
+    private static final String TERM_NOTE = "term";
+
+    private final LiveEnv env;
+    private final LiveTitle live;
+    private final LiveSource source;
+    private final LiveIndexes indexes = new LiveIndexes();
+    private final Pager pager;
+    private final Mending mending;
+    private final Deque<List<EditionPart>> unsent = new ArrayDeque<>();
+    private final long endAfterMs;
+    private final Consumer<String> notices;
+
+    /** What players will see is told once it is sent, since another publisher may have taken over meanwhile. */
+    private final Queue<String> untold = new ConcurrentLinkedQueue<>();
+
+    private @Nullable LiveListing listing;
+    private Map<String, String> published = Map.of();
+    private Map<String, List<Piece>> retained = Map.of();
+    private @Nullable TitleIndex lastIndex;
+
+    /** The last that players may have seen. Unlike a later one, it names only segments that origins have confirmed. */
+    private @Nullable TitleIndex offeredIndex;
+
+    private boolean isListed;
+    private int term;
+    private int offeredIndexes;
+    private int offeredTracks;
+    private @Nullable Long playableSinceMs;
+    private long changedAtMs;
+    private long movedAtMs = Long.MIN_VALUE;
+
+    /** For how long it has tried to take a listed segment, with no other read or taken. */
+    private long stuckMs;
+
+    private long refreshedAtMs;
+
+    private long sentAtMs;
+    private long trimmedAtMs;
+    private boolean dirty;
+    private boolean ended;
+
+    public LiveStream(Path manifest, long endAfterMs, Consumer<String> notices) {
+        this(Input.of(manifest), endAfterMs, notices);
+    }
+
+    /**
+     * @param endAfterMs how long the encoder's end is held back, in case it is only restarting, or {@link #USUAL_END}
+     * @param notices hears of restarts, gaps and files that could not be read, from any thread
+     */
+    public LiveStream(Input input, long endAfterMs, Consumer<String> notices) {
+        this(input, endAfterMs, LiveEnv.SYSTEM, notices);
+    }
+
+    public LiveStream(Input input, long endAfterMs, LiveEnv env, Consumer<String> notices) {
+        this.env = env;
+        this.live = new LiveTitle(input, env.calendar(), untold::add);
+        this.notices = notices;
+        this.source = new LiveSource(live);
+        this.pager = new Pager(live.files);
+        this.mending = new Mending(live, source, env.background());
+        this.endAfterMs = endAfterMs;
+    }
+
+    /** The paths of the top manifests, under the title's URL. */
+    public List<String> entries() {
+        return source.entries();
+    }
+
+    /** A fresh view of the same source, to look at and never to take from. Its folder need not be there just now. */
+    LiveSource newLookout() {
+        return new LiveSource(new LiveTitle(live.source, live.calendar, _ -> {}));
+    }
+
+    LiveSource source() {
+        return source;
+    }
+
+    /** Takes segments without sending anything, and tells whether players could start on it. */
+    boolean prepare(long nowMs) {
+        boolean ready = refresh(nowMs);
+        tell();
+        return ready;
+    }
+
+    /** Gives up the segments taken since the last call, after which it must not be started. */
+    List<EditionPart> dropTaken() {
+        return live.files.takeUnsent();
+    }
+
+    private void tell() {
+        for (String notice = untold.poll(); notice != null; notice = untold.poll()) {
+            notices.accept(notice);
+        }
+    }
+
+    private boolean refresh(long nowMs) {
+        boolean changed = source.take(nowMs);
+        dirty |= changed;
+        changedAtMs = changed ? nowMs : changedAtMs;
+        boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
+        movedAtMs = hasMoved ? nowMs : movedAtMs;
+        boolean isStuck = !hasMoved && (source.hasUntaken() || mending.isBusy());
+        stuckMs = isStuck ? stuckMs + Math.min(nowMs - refreshedAtMs, LONGEST_TRY_MS) : 0;
+        refreshedAtMs = nowMs;
+        if (!source.isReady(true)) {
+            return false;
+        }
+        playableSinceMs = playableSinceMs == null ? Long.valueOf(nowMs) : playableSinceMs;
+        return nowMs - playableSinceMs >= LADDER_PATIENCE_MS || source.isReady(false);
+    }
+
+    /** Why none of it can be played, if something cannot be read. */
+    @Nullable
+    RuntimeException problem() {
+        return playableSinceMs != null ? null : source.problem();
+    }
+
+    /** Sends the first window and lists the title, as a new programme. What it cannot finish sending is deleted. */
+    public Title start(Destination destination, String name, long nowMs) throws IOException {
+        return start(destination, name, null, nowMs);
+    }
+
+    /** @param after what it carries on, if it has moved to an edition */
+    Title start(Destination destination, String name, @Nullable Predecessor after, long nowMs) throws IOException {
+        try {
+            return offer(destination, name, after, nowMs);
+        } catch (IOException e) {
+            if (!unsent.isEmpty()) {
+                destination.catalogue().discard(listing().title().id(), e);
+            }
+            throw e;
+        }
+    }
+
+    /** The same, but after a failure the next call takes up where it left off. */
+    Title offer(Destination destination, String name, @Nullable Predecessor after, long nowMs) throws IOException {
+        if (!hasEdition()) {
+            if (playableSinceMs == null && !prepare(nowMs) && playableSinceMs == null) {
+                throw Objects.requireNonNullElse(
+                        problem(), new BadInput(entries().getFirst() + " lists no segments"));
+            }
+            begin(destination, name, nowMs);
+        }
+        if (published.isEmpty()) {
+            snapshot(nowMs);
+        }
+        flush(destination, nowMs);
+        if (after == null) {
+            destination.catalogue().list(listing().title());
+        } else {
+            destination.catalogue().list(listing().title(), after);
+        }
+        destination.catalogue().awaitPlayers();
+        isListed = true;
+        return listing().title();
+    }
+
+    /** Gives a new programme its edition, and returns the id. Polls then send to that, though nobody can see it yet. */
+    int begin(Destination destination, String name, long nowMs) throws IOException {
+        int id = destination.catalogue().newTitleId(name);
+        List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
+        Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
+        listing = new LiveListing(title, env.background(), live.notices);
+        // Until now nothing could be sent, and so no more than a batch could be taken.
+        stuckMs = 0;
+        changedAtMs = nowMs;
+        trimmedAtMs = nowMs;
+        sentAtMs = nowMs;
+        return id;
+    }
+
+    /** Its edition, with the tracks as they are now. */
+    Title described() {
+        Title title = listing().title();
+        return title.withTracks(LiveListing.describe(live.tracks(), tracks(), title.tracks()));
+    }
+
+    Recording recording() {
+        return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
+    }
+
+    /** When the encoder last wrote something, or a further segment was read. */
+    long movedAtMs() {
+        return movedAtMs;
+    }
+
+    boolean hasEdition() {
+        return listing != null;
+    }
+
+    /**
+     * Takes up another publisher's edition where that left off, in place of {@link #start}. Nothing may be sent until {@link
+     * #writeInTerm} or {@link #moveTo} has said where. The pieces name their edition, since that may be a new one.
+     *
+     * @param newest the key of the last segment that the origins hold of each track
+     */
+    void adopt(Destination destination, Title title, Adoption from, Map<Integer, Long> newest, long nowMs)
+            throws IOException {
+        TitleIndex index = from.index();
+        lastIndex = index;
+        offeredIndex = index;
+        pager.adopt(index);
+        live.reserveTracks(title.tracks().size());
+        live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
+        for (long key : newest.values()) {
+            int track = SegmentKey.track(key);
+            if (track == TrackLayout.INDEX_TRACK) {
+                indexes.onStored(SegmentKey.sequence(key));
+            } else if (track == TrackLayout.DELTA_TRACK && title.tracks().size() <= track) {
+                indexes.onStored(SegmentKey.sequence(key));
+                indexes.startDeltas();
+            } else if (track == TrackLayout.ASSET_TRACK || track == TrackLayout.KEY_TRACK) {
+                live.files.onStored(track, SegmentKey.sequence(key));
+            } else {
+                live.reserveTracks(track + 1);
+                adoptNewest(destination, key);
+            }
+        }
+        listing = new LiveListing(title, env.background(), live.notices);
+        source.adopt(from);
+        offeredIndexes = indexes.next();
+        changedAtMs = nowMs;
+        trimmedAtMs = nowMs;
+        sentAtMs = nowMs;
+    }
+
+    /** Has an adopted stream go on in its edition, or says that the edition it has moved to is listed. */
+    void writeInTerm(int claimed) {
+        term = claimed;
+        isListed = true;
+        int id = listing().title().id();
+        if (claimed > 0 && live.files.earlierEditions().stream().anyMatch(edition -> edition != id)) {
+            mending.onTakeover();
+        }
+        // Until now nothing could be mended.
+        stuckMs = mending.isBusy() ? 0 : stuckMs;
+    }
+
+    /** Goes on with the same programme in an edition that has yet to be listed, and returns that. */
+    Title moveTo(int edition) {
+        Title earlier = listing().title();
+        live.files.leave(
+                earlier.id(),
+                unsent.stream()
+                        .filter(batch -> batch.getFirst().track() != TrackLayout.INDEX_TRACK)
+                        .flatMap(List::stream)
+                        .toList());
+        unsent.clear();
+        pager.leave();
+        mending.onNewEdition();
+        published = Map.of();
+        dirty = true;
+        ended = false;
+        isListed = false;
+        listing = new LiveListing(
+                new Title(edition, earlier.name(), earlier.tracks(), true, 0, 0).withProgramme(earlier.programme()),
+                env.background(),
+                live.notices);
+        return listing.title();
+    }
+
+    /** That in which the adopted index was written. A publisher of 0.5.0 does not say, and is taken for the edition's first. */
+    int adoptedTerm() {
+        return Integer.parseInt(Objects.requireNonNull(lastIndex).notes().getOrDefault(TERM_NOTE, "0"));
+    }
+
+    /** Whether players can go back to its start, or at least so far. */
+    boolean keepsPast(long leastMs) {
+        TitleIndex index = Objects.requireNonNull(lastIndex);
+        return longestPlaylistMs(index) >= leastMs
+                || index.playlists().values().stream().anyMatch(text -> text.contains("#EXT-X-PLAYLIST-TYPE:EVENT"));
+    }
+
+    /** Whether players get an MPD of it. */
+    boolean hasMpd() {
+        return Objects.requireNonNull(lastIndex).playlists().values().stream().anyMatch(TitleIndex::isMpd);
+    }
+
+    /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
+    LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
+        TitleIndex own = Objects.requireNonNull(offeredIndex);
+        Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, isWindowLost));
+        fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
+        return fresh;
+    }
+
+    /** Whether it has something for players that they have not had: a segment, or the end. */
+    boolean hasNews(long nowMs) {
+        return tracks().stream().anyMatch(track -> !track.run().isEmpty()) || isEnding(nowMs);
+    }
+
+    /** The end also waits for listed segments. One that cannot be read gets as long as an encoder does to return. */
+    boolean isEnding(long nowMs) {
+        long usualMs = BREAK_MS + 2L * source.segmentMs();
+        return source.hasEnded()
+                && nowMs - changedAtMs >= (endAfterMs == USUAL_END ? usualMs : endAfterMs)
+                && ((!source.hasUntaken() && !(isListed && mending.isBusy())) || stuckMs >= usualMs);
+    }
+
+    /** Publishes whatever is new, and tells whether the stream goes on. After a failure, the next call takes up where it left off. */
+    public boolean poll(Destination destination, long nowMs) throws IOException {
+        return poll(destination, nowMs, () -> true);
+    }
+
+    /** @param mayEnd asked whenever the end is due */
+    boolean poll(Destination destination, long nowMs, BooleanSupplier mayEnd) throws IOException {
+        flush(destination, nowMs);
+        if (ended) {
+            return false;
+        }
+        live.hasFallback = destination.catalogue().hasFallback(listing().title().id());
+        if (!live.files.knowsStock()) {
+            live.files.onStock(
+                    term == 0
+                            ? Set.of()
+                            : destination.store().stock(listing().title().id()));
+        }
+        dirty |= isListed && mending.poll(destination.store(), nowMs);
+        refresh(nowMs);
+        ended = (isListed || !mending.isBusy()) && isEnding(nowMs) && mayEnd.getAsBoolean();
+        if (ended && source.hasUntaken()) {
+            untold.add("The stream ends without its last segments, which could not be read");
+        }
+        if (ended) {
+            live.files.endTracks();
+        }
+        if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
+            snapshot(nowMs);
+        } else {
+            unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
+        }
+        flush(destination, nowMs);
+        tell();
+        if (isListed) {
+            listing().update(destination.catalogue(), live.tracks(), tracks(), source.segmentMs(), nowMs);
+        }
+        // Origins would refuse what is sent again behind a trim.
+        if (nowMs - trimmedAtMs >= TRIM_EVERY_MS && !mending.isBusy()) {
+            trimmedAtMs = nowMs;
+            trim(destination);
+        }
+        return !ended;
+    }
+
+    /** A line for the operator. */
+    public String status() {
+        long newest = tracks().stream()
+                .filter(track -> !track.run().isEmpty())
+                .mapToLong(track -> track.run().lastKey())
+                .findFirst()
+                .orElse(0);
+        return "Live: " + entries().getFirst() + " has reached segment " + newest;
+    }
+
+    /** The last segment that players got shows where the encoder goes on. Later ones were stored and never listed. */
+    private void adoptNewest(Destination destination, long newest) throws IOException {
+        int track = SegmentKey.track(newest);
+        long listed = live.files
+                .newestOn(track)
+                .map(piece -> piece.key(SegmentKey.title(newest)))
+                .orElse(newest);
+        live.files.onStored(track, SegmentKey.sequence(newest));
+        for (int sequence = SegmentKey.sequence(listed); sequence <= SegmentKey.sequence(newest); sequence++) {
+            long key = sequence == SegmentKey.sequence(listed) ? listed : SegmentKey.withSequence(newest, sequence);
+            byte[] content = destination.store().read(key);
+            if (content != null) {
+                live.files.adopt(key, content);
+            }
+        }
+        for (Piece gain : live.files.gains(track, SegmentKey.sequence(newest))) {
+            byte[] rest = destination.store().read(gain.key(SegmentKey.title(newest)));
+            if (rest != null) {
+                live.files.addRest(track, rest);
+            }
+        }
+    }
+
+    /** The last of these indexes with all its pages, unless the origins have lost it. */
+    static @Nullable TitleIndex readIndex(Destination destination, Map<Integer, Long> newest) throws IOException {
+        Long key = newest.get(TrackLayout.INDEX_TRACK);
+        TitleIndex head = readHead(destination, newest);
+        return key == null || head == null ? null : Pager.whole(head, SegmentKey.title(key), destination.store()::read);
+    }
+
+    /** The same without its pages. */
+    static @Nullable TitleIndex readHead(Destination destination, Map<Integer, Long> newest) throws IOException {
+        Long key = newest.get(TrackLayout.INDEX_TRACK);
+        byte[] bytes = key == null ? null : destination.store().read(key);
+        return bytes == null ? null : TitleIndex.fromBytes(bytes);
+    }
+
+    private static long longestPlaylistMs(TitleIndex index) {
+        return index.playlists().values().stream()
+                .map(text -> PlaylistLine.split(text).stream()
+                        .filter(line -> line.tag().equals("EXTINF"))
+                        .mapToDouble(line -> 1000 * PlaylistReader.number(line.value()))
+                        .summaryStatistics())
+                .mapToLong(durations -> Math.round(durations.getSum() + Math.max(0, durations.getMax())))
+                .max()
+                .orElse(0);
+    }
+
+    private List<LiveTrack> tracks() {
+        return source.tracks();
+    }
+
+    private LiveListing listing() {
+        return Objects.requireNonNull(listing, "the stream has not been started");
+    }
+
+    private void snapshot(long nowMs) {
+        dirty = false;
+        offeredTracks = listing().title().tracks().size();
+        Map<String, String> texts = source.render(ended, offeredTracks);
+        retained = live.files.retained(nowMs);
+        // A promised segment changes no text when it comes.
+        boolean hadPromised = lastIndex != null && !lastIndex.promising().isEmpty();
+        if (texts.equals(published) && !live.files.hasUnsent() && !hadPromised) {
+            return;
+        }
+        published = texts;
+        List<TitleIndex.Rung> rungs = LiveListing.watched(tracks()).stream()
+                .filter(rung -> rung.track() < offeredTracks)
+                .toList();
+        Map<String, String> notes = new HashMap<>(live.files.notes());
+        notes.putAll(live.notes);
+        notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
+        TitleIndex whole = new TitleIndex(
+                entries().getFirst(),
+                texts,
+                retained,
+                rungs,
+                ended,
+                env.calendar().millis(),
+                Map.of(),
+                indexes.hasDeltas(live.tracks()),
+                notes);
+        TitleIndex head = pager.head(whole, listing().title().id(), nowMs);
+        lastIndex = whole.with(texts, retained, notes, head.pages());
+        unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
+        unsent.add(indexes.write(head, source.segmentMs(), nowMs));
+    }
+
+    /** Origins refuse a publisher that has been overtaken. One may have lost its disk, so after a silence it asks them all. */
+    private void flush(Destination destination, long nowMs) throws IOException {
+        int id = listing().title().id();
+        if (!unsent.isEmpty() && nowMs - sentAtMs > LiveChannel.quietMs(source.segmentMs())) {
+            long askedMs = env.calendar().millis();
+            Long newest = destination.store().newest(id).get(TrackLayout.INDEX_TRACK);
+            nowMs += Math.max(0, env.calendar().millis() - askedMs); // Or the wait would pass for the next silence.
+            if (newest != null && SegmentKey.sequence(newest) >= offeredIndexes) {
+                throw new Superseded();
+            }
+        }
+        while (!unsent.isEmpty()) {
+            EditionPart first = unsent.getFirst().getFirst();
+            if (first.track() == TrackLayout.INDEX_TRACK) {
+                offeredIndexes = first.sequence() + 1;
+                offeredIndex = lastIndex;
+            }
+            put(destination, EditionPart.read(id, unsent.getFirst()));
+            unsent.removeFirst();
+            sentAtMs = nowMs;
+        }
+    }
+
+    private void put(Destination destination, SequencedMap<Long, byte[]> segments) throws IOException {
+        if (!isListed) {
+            destination.store().putUnlisted(segments);
+            return;
+        }
+        try {
+            destination.store().put(segments, term);
+        } catch (BadInput refused) {
+            for (var segment : segments.entrySet()) {
+                byte[] stored = destination.store().read(segment.getKey());
+                if (stored != null && !Arrays.equals(stored, segment.getValue())) {
+                    throw new Superseded();
+                }
+            }
+            throw refused;
+        }
+    }
+
+    private void trim(Destination destination) throws IOException {
+        int id = listing().title().id();
+        Map<Integer, Long> oldest = new HashMap<>();
+        Stream.concat(
+                        Stream.concat(indexes.oldestKept(id, live.tracks()), pager.keys(id)),
+                        retained.values().stream()
+                                .flatMap(List::stream)
+                                .filter(piece -> piece.inline() == null)
+                                .map(piece -> piece.key(id)))
+                .filter(key -> !live.files.isOwed(SegmentKey.track(key)))
+                .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
+        for (long key : oldest.values()) {
+            if (SegmentKey.sequence(key) > 0) {
+                destination.store().trim(SegmentKey.title(key), SegmentKey.track(key), SegmentKey.sequence(key));
+            }
+        }
+    }
+}

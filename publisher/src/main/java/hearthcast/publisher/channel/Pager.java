@@ -1,0 +1,158 @@
+package hearthcast.publisher.channel;
+
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Pages.FilePage;
+import hearthcast.client.index.Pages.TextPage;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.live.LiveFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one edition's live indexes into heads and {@link Pages}, and back. The rest of the publisher sees only whole indexes. A page
+ * stays for as long as the index has all that is in it, so filling, sliding and splicing need no rules here. For one thread.
+ */
+final class Pager {
+    /** A page that no head names any more stays for gateways that are behind, as long as a segment does at least. */
+    private static final long KEPT_MS = 120_000;
+
+    /** Tells a page's text from its neighbours', so that a gateway has few places to try. */
+    private static final int OPENING_CHARS = 96;
+
+    /** A head names a page that no origin in reach has. */
+    static final class Missing extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Missing(long key) {
+            super("page " + SegmentKey.format(key) + " of its past is on no origin in reach");
+        }
+    }
+
+    /** Gives a stored segment's content. */
+    interface Reader {
+        byte @Nullable [] read(long key) throws IOException;
+    }
+
+    private record Stored(Piece piece, long namedMs) {}
+
+    private final LiveFiles files;
+    private final TextCutter texts = new TextCutter();
+    private final FileCutter pieces = new FileCutter();
+
+    /** By id. */
+    private final Map<String, Stored> stored = new HashMap<>();
+
+    private boolean hasSent;
+
+    Pager(LiveFiles files) {
+        this.files = files;
+    }
+
+    /** The index that a head and its pages make up. It still lists the pages, for {@link #adopt}. */
+    static TitleIndex whole(TitleIndex head, int edition, Reader origins) throws IOException {
+        if (head.pages().isEmpty()) {
+            return head;
+        }
+        Map<String, String> byId = new HashMap<>();
+        for (TextPage page : head.pages().texts()) {
+            byId.put(page.id(), TextPage.read(read(page.piece(), edition, origins)));
+        }
+        Map<String, List<Piece>> all = new HashMap<>(head.files());
+        for (FilePage page : head.pages().files()) {
+            FilePage.read(read(page.piece(), edition, origins))
+                    .forEach((name, more) -> all.merge(name, more, Pager::join));
+        }
+        return head.with(filled(head.playlists(), byId), all, filled(head.notes(), byId), head.pages());
+    }
+
+    /** Cuts the texts of this whole index where its publisher did, so that homes have those pages already. */
+    void adopt(TitleIndex index) {
+        index.playlists()
+                .forEach((path, text) -> texts.adopt(path, text, index.pages().texts()));
+    }
+
+    /** Every page is stored anew in the next edition, since the origins may have lost this one's. */
+    void leave() {
+        stored.clear();
+    }
+
+    /** Gives the index's new pages their places among the files, which have to be stored before the head that it returns. */
+    TitleIndex head(TitleIndex whole, int edition, long nowMs) {
+        hasSent = false;
+        Map<String, TextPage> textPages = new LinkedHashMap<>();
+        Map<String, String> playlists = new TreeMap<>(whole.playlists());
+        Map<String, String> notes = new TreeMap<>(whole.notes());
+        int manifests = playlists.size();
+        TextCutter.Listener listing = (id, text) -> textPages.put(id, list(id, text, nowMs));
+        playlists.replaceAll((path, text) -> texts.cut(path, text, manifests, listing));
+        notes.replaceAll((subject, text) ->
+                subject.startsWith(TitleIndex.SEQUEL_NOTE) ? texts.cut(subject, text, manifests, listing) : text);
+        FileCutter.Cut cut = pieces.cut(whole.files(), edition);
+        List<FilePage> filePages = new ArrayList<>();
+        for (FileCutter.Sheaf sheaf : cut.sheaves()) {
+            Piece piece = store(sheaf.id(), () -> FilePage.toFields(sheaf.files()), nowMs);
+            filePages.add(new FilePage(sheaf.id(), piece, sheaf.names(), sheaf.isPartOf(whole.files()), sheaf.spans()));
+        }
+        if (hasSent) {
+            files.fill(TrackLayout.ASSET_TRACK, files.nextSequence(TrackLayout.ASSET_TRACK) + Pages.FOLLOWED_BY);
+        }
+        stored.values().removeIf(page -> nowMs - page.namedMs > KEPT_MS);
+        return whole.with(playlists, cut.loose(), notes, new Pages(List.copyOf(textPages.values()), filePages));
+    }
+
+    /** Those that origins should keep. */
+    Stream<Long> keys(int edition) {
+        return stored.values().stream().map(page -> page.piece.key(edition));
+    }
+
+    private TextPage list(String id, String text, long nowMs) {
+        int end = Math.min(text.length(), OPENING_CHARS);
+        String opening = text.substring(0, Character.isHighSurrogate(text.charAt(end - 1)) ? end - 1 : end);
+        return new TextPage(id, store(id, () -> TextPage.toFields(text), nowMs), opening, text.length());
+    }
+
+    private Piece store(String id, Supplier<byte[]> fields, long nowMs) {
+        Stored page = stored.get(id);
+        Piece piece = page == null ? files.sendPage(TitleIndex.pack(fields.get())) : page.piece;
+        hasSent |= page == null;
+        stored.put(id, new Stored(piece, nowMs));
+        return piece;
+    }
+
+    private static byte[] read(Piece page, int edition, Reader origins) throws IOException {
+        byte[] content = origins.read(page.key(edition));
+        if (content == null || !page.matches(content)) {
+            throw new Missing(page.key(edition));
+        }
+        return content;
+    }
+
+    private static Map<String, String> filled(Map<String, String> heads, Map<String, String> byId) {
+        Map<String, String> whole = new HashMap<>(heads);
+        whole.replaceAll((_, head) -> Pages.MARK
+                .matcher(head)
+                .replaceAll(mark -> Matcher.quoteReplacement(
+                        Objects.requireNonNullElse(byId.get(Pages.idIn(mark)), mark.group()))));
+        return whole;
+    }
+
+    private static List<Piece> join(List<Piece> some, List<Piece> others) {
+        return Stream.concat(some.stream(), others.stream())
+                .sorted(Comparator.comparingLong(Piece::offset))
+                .toList();
+    }
+}

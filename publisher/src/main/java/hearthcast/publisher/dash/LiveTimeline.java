@@ -1,0 +1,503 @@
+package hearthcast.publisher.dash;
+
+import hearthcast.publisher.dash.LiveEdge.End;
+import hearthcast.publisher.dash.LivePeriod.Series;
+import hearthcast.publisher.dash.SourcePeriod.Mark;
+import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.live.LiveBacklog;
+import hearthcast.publisher.read.Ladder;
+import hearthcast.publisher.read.Mpd;
+import hearthcast.publisher.read.Mpd.Period;
+import hearthcast.publisher.read.PackageFiles.Content;
+import hearthcast.publisher.read.Reference.Kind;
+import hearthcast.publisher.read.Representation;
+import hearthcast.publisher.read.Representation.Slot;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lays a live MPD's timeline over the players', and tells which of its segments are yet to be taken. Players keep one
+ * timeline, which starts when the first encoder's did. An encoder that restarts begins a <em>run</em> with a timeline of
+ * its own, which is shifted onto theirs as a new period.
+ */
+final class LiveTimeline {
+    /** Packagers that work the start time out afresh for each update get it this close. */
+    private static final long SAME_START_MS = 1000;
+
+    private static final long ROUNDING_MS = 2;
+    private static final long NO_TIME = Long.MIN_VALUE / 2;
+
+    /** How far back segments are looked for if only the clock numbers them and the manifest names no depth. */
+    private static final long BACKLOG_MS = 3_600_000;
+
+    /** The same behind the edge. An event is no longer, and such a timeline may count from 1970. */
+    private static final long PAST_MS = 86_400_000;
+
+    private static final int LEAST_DEPTH_SEGMENTS = 4;
+
+    private final PlayersMpd players;
+    private final InstantSource calendar;
+    private final LiveEdge edge;
+
+    /** Those of this run that are listed, by key. */
+    private final Map<String, SourcePeriod> sources = new HashMap<>();
+
+    private int run;
+
+    /** What turns a time on the encoder's timeline into one on the players'. The times below are on theirs. */
+    private long shiftMs;
+
+    /** Where the run before this one ended. */
+    private long splicedMs = NO_TIME;
+
+    /** The floor of a period that is listed from now on. */
+    private long floorMs = NO_TIME;
+
+    /** Where this run's newest sound or picture ends. */
+    private long reachedMs = NO_TIME;
+
+    private boolean isSplicing;
+    private boolean continuesAdopted;
+    private boolean leaps;
+
+    LiveTimeline(PlayersMpd players, InstantSource calendar) {
+        this.players = players;
+        this.calendar = calendar;
+        this.edge = new LiveEdge(calendar);
+    }
+
+    LiveEdge edge() {
+        return edge;
+    }
+
+    int run() {
+        return run;
+    }
+
+    SourcePeriod sourceOf(Period period) {
+        return sources.computeIfAbsent(period.key(), _ -> new SourcePeriod(run, floorMs));
+    }
+
+    /** Whether this encoder wrote the last segments that players got from another publisher. */
+    boolean continuesAdopted() {
+        return continuesAdopted;
+    }
+
+    /** Players may have had more than was adopted, so the first run begins with its newest segment, under a distant id. */
+    void leap(Leap leap) {
+        leaps = true;
+        players.leap(leap);
+    }
+
+    /** Takes the encoder's first manifest. */
+    void start(Mpd mpd, long nowMs) {
+        edge.restart(mpd.startMs());
+        continuesAdopted = !leaps && findAdopted(mpd);
+        if (continuesAdopted) {
+            onListed(mpd, nowMs);
+        } else {
+            startRun(mpd, nowMs);
+        }
+    }
+
+    /** Whether it ends before what has been taken, on a segment that players have with the same bytes, as a mirror's that lags does. */
+    boolean isBehind(Mpd mpd) {
+        Representation one = mpd.paced().getLast();
+        SourcePeriod source = sources.get(one.period().key());
+        Series series = source == null || source.carrier == null ? null : source.carrier.series.get(one.key());
+        if (series == null
+                || one.isOpenEnded()
+                || !mpd.isDynamic()
+                || mpd.endMs() <= reachedMs - shiftMs
+                || Math.abs(mpd.startMs() - edge.startMs()) > SAME_START_MS) {
+            return false;
+        }
+        long takenMs = reachedMs - shiftMs - players.segmentMs() / 2;
+        return mpd.paced().stream().allMatch(other -> !other.isOpenEnded() && endsBefore(other, takenMs))
+                && endsOnACut(one, series);
+    }
+
+    private static boolean endsOnACut(Representation one, Series series) {
+        List<Slot> slots = one.liveSlots(Long.MIN_VALUE, 0);
+        return !slots.isEmpty()
+                && series.cuts.stream()
+                        .anyMatch(cut ->
+                                cut.time() == slots.getLast().time() && isSame(one, slots.getLast(), series, cut));
+    }
+
+    /** {@link #isBehind} for a publisher's first manifest. {@code expectedMs} is where the series starts if the run is the same. */
+    private static boolean lags(Mpd mpd, Representation one, Series series, long expectedMs) {
+        return mpd.isDynamic()
+                && mpd.locator().url() != null
+                && !one.isOpenEnded()
+                && Math.abs(startOf(one, series) - expectedMs) <= SAME_START_MS
+                && endsOnACut(one, series);
+    }
+
+    private static boolean endsBefore(Representation one, long timeMs) {
+        return one.liveSlots(timeMs - one.period().startMs(), 0).stream().allMatch(slot -> one.endMs(slot) < timeMs);
+    }
+
+    /** Takes a later one. False if the encoder has started over. */
+    boolean carryOn(Mpd mpd, long nowMs) {
+        if (keepsTimeline(mpd)) {
+            onListed(mpd, nowMs);
+            if (!isRewound(mpd) && (edge.isOver(mpd, nowMs) || !edge.hasJumped(players.segmentMs(), nowMs))) {
+                return true;
+            }
+        }
+        startRun(mpd, nowMs);
+        return false;
+    }
+
+    /** What the manifest lists beyond the end of the players' timeline will be a new period. */
+    void startRun(Mpd mpd, long nowMs) {
+        run++;
+        sources.clear();
+        reachedMs = NO_TIME;
+        edge.restart(mpd.startMs() != Mpd.UNKNOWN ? mpd.startMs() : calendar.millis() - lengthMs(mpd));
+        onListed(mpd, nowMs);
+        isSplicing = !players.periods().isEmpty();
+        if (!isSplicing) {
+            players.startAt(edge.ownStartMs());
+            shiftMs = 0;
+            floorMs = NO_TIME;
+        } else {
+            long edgeMs = edge.listedMs(nowMs);
+            splicedMs = players.endMs();
+            shiftMs = edge.ownStartMs() - players.startMs();
+            long freshMs = Math.max(splicedMs + players.segmentMs(), calendar.millis() - players.startMs());
+            boolean isAstray =
+                    edgeMs + shiftMs < splicedMs - players.segmentMs() || edgeMs + shiftMs > freshMs + LiveEdge.FAR_MS;
+            if (edgeMs != Mpd.UNKNOWN && !edge.isClocked() && isAstray) {
+                // Its start time does not tell when its segments were made, so its newest is taken to be fresh.
+                shiftMs = freshMs - edgeMs;
+            }
+            floorMs = leaps && edgeMs != Mpd.UNKNOWN
+                    ? Math.max(splicedMs, edgeMs + shiftMs - players.segmentMs())
+                    : splicedMs;
+            if (leaps) {
+                players.onSkipTo(floorMs);
+            }
+        }
+        sources.values().forEach(source -> source.floorMs = floorMs);
+    }
+
+    /** Takes note of what a manifest of this run lists. */
+    void onListed(Mpd mpd, long nowMs) {
+        Map<String, List<Representation>> listed = mpd.byPeriod();
+        for (String key : Set.copyOf(sources.keySet())) {
+            if (!listed.containsKey(key)) {
+                // It may come back under another id.
+                Objects.requireNonNull(sources.remove(key))
+                        .marks
+                        .values()
+                        .forEach(mark -> floorMs = Math.max(floorMs, mark.middleMs()));
+            }
+        }
+        for (List<Representation> representations : listed.values()) {
+            LivePeriod carrier = sourceOf(representations.getFirst().period()).carrier;
+            if (carrier != null) {
+                carrier.describe(representations);
+            }
+        }
+        edge.onListed(mpd, this::sourceOf, players.segmentMs(), nowMs);
+    }
+
+    /** What was skipped by the wrong clock is not lost. Players have their timeline by the publisher's. */
+    void setClock(long aheadMs) {
+        edge.setClock(aheadMs);
+        if (players.periods().isEmpty()) {
+            players.startAt(edge.ownStartMs());
+        } else if (isSplicing) {
+            shiftMs = edge.ownStartMs() - players.startMs();
+        }
+        long oldestMs = Math.max(Math.max(reachedMs, splicedMs), shiftMs + edge.elapsedMs() - LiveBacklog.KEPT_MS);
+        if (!leaps && oldestMs < floorMs) {
+            floorMs = oldestMs;
+            sources.values().forEach(source -> source.floorMs = Math.min(source.floorMs, oldestMs));
+        }
+    }
+
+    /** The timeline that players get has a gap there, or starts after it. */
+    void skipBacklog(Mpd mpd, long nowMs) {
+        long edgeMs = shiftMs + (edge.isClocked() ? edge.elapsedMs() : edge.listedMs(nowMs));
+        long takenMs = Math.max(Math.max(reachedMs, floorMs), shiftMs);
+        long mostMs = players.periods().isEmpty() ? LiveBacklog.MOST_AT_START_MS : LiveBacklog.MOST_MS;
+        if (!edge.isOver(mpd, nowMs) && edgeMs - takenMs > mostMs) {
+            floorMs = edgeMs - LiveBacklog.KEPT_MS;
+            players.onSkipTo(floorMs);
+            sources.values().forEach(source -> source.floorMs = floorMs);
+        }
+    }
+
+    /** Its segments that are in their period, have not been taken, and whose time has come. */
+    List<Slot> untaken(Mpd mpd, Representation one, long nowMs) {
+        SourcePeriod source = sourceOf(one.period());
+        Period period = one.period();
+        Mark mark = source.marks.get(one.key());
+        boolean clocked = one.isOpenEnded() && (mpd.isDynamic() || period.durationMs() == Mpd.UNKNOWN);
+        long elapsedMs = edge.elapsedMs() - period.startMs();
+        long lengthMs = Math.min(
+                edge.endMs() - period.startMs(),
+                period.durationMs() == Mpd.UNKNOWN ? Mpd.ENDLESS : period.durationMs());
+        long fromMs = Math.max(source.floorMs - shiftMs - period.startMs(), NO_TIME);
+        fromMs = mark == null ? fromMs : Math.max(fromMs, one.millisInPeriod(mark.until()));
+        fromMs = clocked ? Math.max(fromMs, elapsedMs - depthMs(mpd)) : fromMs;
+        List<Slot> slots = one.liveSlots(fromMs, clocked ? Math.min(elapsedMs, lengthMs) : period.durationMs());
+        // Timestamps that have wrapped may all lie before their period's start.
+        boolean reachesStart =
+                !slots.isEmpty() && one.millisInPeriod(slots.getLast().end()) > 0;
+        return slots.stream()
+                .filter(slot -> mark == null || slot.time() + slot.duration() / 2 >= mark.until())
+                .filter(slot -> !reachesStart || one.millisInPeriod(slot.end()) > 0)
+                .filter(slot -> middleMs(one, slot) > source.floorMs && one.startMs(slot) < period.endMs())
+                .takeWhile(slot -> clocked
+                        ? Math.min(one.endMs(slot), edge.endMs()) <= edge.elapsedMs()
+                        : edge.isOver(mpd, nowMs) || isDue(source, one, slot, nowMs))
+                .toList();
+    }
+
+    /** Its segments in this stretch, taken or not, as far as they are in their period and in the window. */
+    List<Slot> listedIn(PlayersMpd.Owed stretch, Mpd mpd, Representation one) {
+        Period period = one.period();
+        long afterMs = Math.max(stretch.afterMs(), players.oldestMs());
+        long fromMs = afterMs - startMs(period);
+        long untilMs = period.durationMs();
+        if (one.isOpenEnded() && (mpd.isDynamic() || untilMs == Mpd.UNKNOWN)) {
+            long depthMs = mpd.millis(mpd.root(), "timeShiftBufferDepth", PAST_MS);
+            fromMs = Math.max(fromMs, edge.elapsedMs() - period.startMs() - depthMs);
+            untilMs = Math.min(stretch.untilMs() - startMs(period), untilMs == Mpd.UNKNOWN ? Mpd.ENDLESS : untilMs);
+            if (untilMs <= Math.max(0, fromMs)) {
+                return List.of();
+            }
+        }
+        return one.liveSlots(fromMs, untilMs).stream()
+                .filter(slot -> one.millisInPeriod(slot.end()) > 0 && one.startMs(slot) < period.endMs())
+                .filter(slot -> middleMs(one, slot) > afterMs && middleMs(one, slot) <= stretch.untilMs())
+                .toList();
+    }
+
+    /** Whether this encoder made the first segment that the period has of this representation, for the same time. */
+    boolean began(LivePeriod period, Representation one) {
+        Series series = period.series.get(one.key());
+        if (series == null || Math.abs(startOf(one, series) + shiftMs - period.startMs) > SAME_START_MS) {
+            return false;
+        }
+        Slot slot = slotAt(one, series.cuts.getFirst().time());
+        return slot != null && isSame(one, slot, series, series.cuts.getFirst());
+    }
+
+    /** On the players' timeline. */
+    long startMs(Period period) {
+        return period.startMs() + shiftMs;
+    }
+
+    /** How long after its end a segment is looked for. It outlasts the depth by its own duration, and its encoder may be late. */
+    long depthMs(Mpd mpd) {
+        return Math.max(
+                mpd.millis(mpd.root(), "timeShiftBufferDepth", BACKLOG_MS),
+                (long) LEAST_DEPTH_SEGMENTS * Math.max(1000, players.segmentMs()));
+    }
+
+    /** An announced period's segments come one by one, as if they were being made, and after those of the period before. */
+    private boolean isDue(SourcePeriod source, Representation one, Slot slot, long nowMs) {
+        if (!source.isAnnounced) {
+            return !edge.isFar(one.startMs(slot), nowMs);
+        }
+        long startMs = one.period().startMs();
+        long presentMs = edge.presentMs(nowMs);
+        boolean followsUnfinished = edge.ends().stream()
+                .anyMatch(end -> end.one().period().endMs() == startMs && end.ms() < startMs - Ladder.ALIGNMENT_MS);
+        return presentMs >= one.startMs(slot) + Math.min(one.durationMs(slot), players.segmentMs()) / 2
+                && (!followsUnfinished || presentMs >= startMs + (long) LiveEdge.LAG_SEGMENTS * players.segmentMs());
+    }
+
+    void onTaken(SourcePeriod source, Representation one, Slot slot) {
+        source.marks.put(one.key(), new Mark(slot.end(), middleMs(one, slot), one.endMs(slot) + shiftMs));
+        reachedMs = one.isPlayed() ? Math.max(reachedMs, one.endMs(slot) + shiftMs) : reachedMs;
+    }
+
+    /** Where players start to play the segment. */
+    long startMs(Representation one, Slot slot) {
+        return one.startMs(slot) + shiftMs;
+    }
+
+    /** The players' period for the source's. One that follows an earlier run, or a skip, starts where its segments do. */
+    LivePeriod carrierOf(SourcePeriod source, Representation one, Slot first) {
+        LivePeriod carrier = source.carrier;
+        if (carrier == null) {
+            long ownMs = one.period().startMs() + shiftMs;
+            boolean isCut =
+                    isSplicing || (source.floorMs > ownMs && !players.periods().isEmpty());
+            long startMs = Math.max(isCut ? startMs(one, first) : ownMs, splicedMs);
+            carrier = players.open(startMs, one.siblings());
+            carrier.cutMs = startMs - ownMs;
+            carrier.isSpliced = isSplicing;
+            source.carrier = carrier;
+            isSplicing = false;
+            leaps = false;
+        }
+        return carrier;
+    }
+
+    /**
+     * A packager may move its start time, and its period's start, offset and id, while its segments keep their media
+     * times. Then its timeline is laid over the players' anew. A restart, too, brings the same media times again, but
+     * later by as long as the run has lasted.
+     */
+    private boolean keepsTimeline(Mpd mpd) {
+        long laterMs = mpd.startMs() == Mpd.UNKNOWN ? 0 : mpd.startMs() - edge.startMs();
+        LivePeriod last = players.periods().isEmpty() ? null : players.periods().getLast();
+        String key = sources.entrySet().stream()
+                .filter(one -> last != null && one.getValue().carrier == last)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+        if (last == null || key == null) {
+            return Math.abs(laterMs) <= SAME_START_MS;
+        }
+        boolean sameKey = mpd.byPeriod().containsKey(key);
+        for (Representation one : mpd.timed()) {
+            Series series = last.series.get(one.key());
+            boolean mayBeIt = sameKey
+                    ? one.period().key().equals(key)
+                    : !sources.containsKey(one.period().key());
+            if (series != null && sameKey && mayBeIt && series.timescale != one.timescale()) {
+                return false;
+            }
+            Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
+            if (series == null || slot == null) {
+                continue;
+            }
+            long movedMs = startOf(one, series) + shiftMs - last.startMs;
+            if (sameKey && Math.abs(movedMs) <= ROUNDING_MS && Math.abs(laterMs) <= SAME_START_MS) {
+                last.cutMs = one.millisInPeriod(series.timeOffset);
+                return true;
+            }
+            if (Math.abs(laterMs + movedMs) < (Math.max(0, last.cutMs) + series.endMs()) / 2
+                    || (sameKey && !one.isOpenEnded() && isNewest(one, slot, series))) {
+                sources.put(one.period().key(), Objects.requireNonNull(sources.remove(key)));
+                last.cutMs = one.millisInPeriod(series.timeOffset);
+                shiftMs -= movedMs;
+                edge.move(laterMs, movedMs);
+                return true;
+            }
+            return false;
+        }
+        return Math.abs(laterMs) <= SAME_START_MS;
+    }
+
+    /** Only the last period tells, since an ad may be cut short. */
+    private boolean isRewound(Mpd mpd) {
+        Period last = mpd.representations().getLast().period();
+        long listedMs = edge.ends().stream().mapToLong(End::ms).reduce(last.startMs(), Math::max);
+        boolean listsLess = !edge.isClocked()
+                && !edge.ends().isEmpty()
+                && listedMs + shiftMs + (long) LiveEdge.LAG_SEGMENTS * players.segmentMs() < reachedMs;
+        return listsLess
+                || edge.ends().stream().anyMatch(end -> {
+                    Mark mark = end.source().marks.get(end.one().key());
+                    return mark != null
+                            && (end.one().period().equals(last) || end.one().stepsBack())
+                            && end.ms() + shiftMs + players.segmentMs() / 2 < mark.endMs();
+                });
+    }
+
+    /**
+     * If this encoder wrote the last segments that players got, their period carries on. So does an earlier one that a
+     * representation had yet to finish.
+     */
+    private boolean findAdopted(Mpd read) {
+        for (LivePeriod period : players.periods().reversed()) {
+            boolean isLast = period == players.periods().getLast();
+            // An ad may be in the window twice.
+            long expectedMs = period.startMs + players.startMs() - edge.startMs();
+            for (Representation one : read.timed().stream()
+                    .sorted(Comparator.comparingLong(
+                            one -> Math.abs(one.period().startMs() - expectedMs)))
+                    .toList()) {
+                Series series = period.series.get(one.key());
+                boolean mayBeIt = series != null
+                        && !sources.containsKey(one.period().key())
+                        && (isLast || Math.abs(startOf(one, series) + shiftMs - period.startMs) <= ROUNDING_MS);
+                Slot slot = series == null || !mayBeIt ? null : newestIn(one, series);
+                if (series != null
+                        && (slot != null
+                                ? isNewest(one, slot, series)
+                                : mayBeIt && lags(read, one, series, expectedMs))) {
+                    shiftMs = isLast ? period.startMs - startOf(one, series) : shiftMs;
+                    floorMs = Math.max(floorMs, period.startMs);
+                    resume(period, one, series);
+                    break;
+                }
+            }
+            if (sources.isEmpty()) {
+                break;
+            }
+        }
+        return !sources.isEmpty();
+    }
+
+    private void resume(LivePeriod period, Representation one, Series found) {
+        SourcePeriod source = sourceOf(one.period());
+        source.carrier = period;
+        source.floorMs = period.startMs;
+        period.cutMs = one.millisInPeriod(found.timeOffset);
+        period.series.forEach((key, series) -> {
+            LivePeriod.Cut cut = series.cuts.getLast();
+            long middleMs = period.startMs + series.millis(cut.time() + cut.duration() / 2);
+            long endMs = Math.min(period.startMs + series.endMs(), one.period().endMs() + shiftMs);
+            source.marks.put(key, new Mark(cut.time() + cut.duration(), middleMs, endMs));
+            source.lanes.put(key, series.lane);
+        });
+        reachedMs = Math.max(reachedMs, period.endMs(players.segmentMs()));
+    }
+
+    /** Of the part of the segment that lies in its period, on the players' timeline. */
+    long middleMs(Representation one, Slot slot) {
+        return (one.startMs(slot) + one.endMs(slot)) / 2 + shiftMs;
+    }
+
+    /** For a manifest that names no start time. */
+    private static long lengthMs(Mpd mpd) {
+        Representation last = mpd.timed().getLast();
+        List<Slot> slots = last.isOpenEnded() ? List.of() : last.liveSlots(Long.MIN_VALUE, 0);
+        return Math.max(
+                slots.isEmpty() ? 0 : last.endMs(slots.getLast()),
+                mpd.millis(mpd.root(), "mediaPresentationDuration", 0));
+    }
+
+    /** Where the series' period starts on the encoder's timeline. */
+    private static long startOf(Representation one, Series series) {
+        return one.period().startMs() + one.millisInPeriod(series.timeOffset);
+    }
+
+    /** Its segment with the media time of the newest that players have. */
+    private static @Nullable Slot newestIn(Representation one, Series series) {
+        return slotAt(one, series.cuts.getLast().time());
+    }
+
+    private static @Nullable Slot slotAt(Representation one, long time) {
+        long atMs = one.millisInPeriod(time);
+        return one.liveSlots(atMs, atMs + 1).stream()
+                .filter(slot -> slot.time() == time)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean isNewest(Representation one, Slot slot, Series series) {
+        return isSame(one, slot, series, series.cuts.getLast());
+    }
+
+    private static boolean isSame(Representation one, Slot slot, Series series, LivePeriod.Cut cut) {
+        Content content = series.lane.track.tryRead(one.reference(one.address(slot), Kind.SEGMENT));
+        return content != null && cut.placed().seemsToBegin(content.bytes());
+    }
+}

@@ -1,0 +1,157 @@
+package hearthcast.publisher.hls;
+
+import hearthcast.publisher.live.LiveFiles;
+import hearthcast.publisher.live.LiveFiles.Placed;
+import hearthcast.publisher.read.PackageFiles.Content;
+import hearthcast.publisher.read.Reference;
+import hearthcast.publisher.read.Rendition.Segment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest segments that players have had of one live playlist, from whichever run or publisher. It finds where a listing
+ * stands to them, by numbers, names and bytes. For one thread at a time.
+ */
+final class LivePast {
+    private static final int REMEMBERED = 64;
+
+    /** @param number the encoder's; {@code placed} is null for a gap */
+    record Had(
+            long number, @Nullable Reference file, @Nullable Placed placed, boolean isAdopted) {
+        /** A fetched one may have had another token before its name. */
+        boolean isCalled(@Nullable Reference other) {
+            return file != null
+                    && other != null
+                    && file.offset() == other.offset()
+                    && (other.url() == null
+                            ? LiveFiles.pathOf(file.path()).equals(other.path())
+                            : ("/" + LiveFiles.pathOf(file.path())).endsWith("/" + other.name()));
+        }
+
+        boolean is(@Nullable Content content) {
+            return placed != null && content != null && placed.seemsToBegin(content.bytes());
+        }
+    }
+
+    private final Function<Reference, @Nullable Content> reader;
+    private final Deque<Had> had = new ArrayDeque<>();
+
+    LivePast(Function<Reference, @Nullable Content> reader) {
+        this.reader = reader;
+    }
+
+    void add(Had newest) {
+        had.add(newest);
+        if (had.size() > REMEMBERED) {
+            had.removeFirst();
+        }
+    }
+
+    /** The encoder's number after the newest, or -1. */
+    long next() {
+        return had.isEmpty() ? -1 : had.getLast().number + 1;
+    }
+
+    /** Counts back from the encoder's number of the newest. */
+    void renumber(long newest) {
+        List<Had> all = List.copyOf(had);
+        had.clear();
+        all.forEach(one -> had.add(new Had(newest - all.size() + 1 + had.size(), one.file, one.placed, one.isAdopted)));
+    }
+
+    /**
+     * The listing's number for the segment after the newest, if it lists the newest, or else -1. A slate is listed again and
+     * again, so the number that it had comes first.
+     *
+     * @param renamed how many of the last that are listed may have it under another name
+     */
+    long findNext(long first, List<Segment> listed, int renamed) {
+        if (keepsNumbers(first, listed)) {
+            return next();
+        }
+        Had newest = had.reversed().stream()
+                .filter(one -> one.placed != null)
+                .findFirst()
+                .orElse(null);
+        for (int i = listed.size() - 1; newest != null && i >= 0; i--) {
+            Reference file = listed.get(i).reference();
+            if (file != null
+                    && (newest.isCalled(file) || i >= listed.size() - renamed)
+                    && newest.is(reader.apply(file))) {
+                boolean recurs = newest.isAdopted && newest.number < first && !leadsUpTo(newest, listed.subList(0, i));
+                return recurs ? -1 : first + i + 1 + Math.max(0, had.getLast().number - newest.number);
+            }
+        }
+        return -1;
+    }
+
+    /** Whether players had no others before it. A stored ad comes again under a later number, and after other pictures. */
+    private boolean leadsUpTo(Had end, List<Segment> listed) {
+        List<Had> earlier =
+                had.reversed().stream().filter(one -> one.number < end.number).toList();
+        return IntStream.range(0, Math.min(earlier.size(), listed.size())).allMatch(back -> {
+            Had one = earlier.get(back);
+            Reference file = listed.reversed().get(back).reference();
+            Content content = one.placed == null || file == null || one.isCalled(file) ? null : reader.apply(file);
+            return content == null || one.is(content);
+        });
+    }
+
+    private boolean keepsNumbers(long first, List<Segment> listed) {
+        if (had.isEmpty() || had.getLast().number < first || had.getLast().number >= first + listed.size()) {
+            return false;
+        }
+        int at = (int) (had.getLast().number - first);
+        for (Had one : had.reversed().stream().limit(at + 1L).toList()) {
+            Segment now = listed.get(at--);
+            Reference file = now.reference();
+            if (one.placed != null) {
+                return file != null && (file.url() != null || one.isCalled(file)) && one.is(reader.apply(file));
+            }
+            if (!now.optional() && !one.isCalled(file)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * The segment on which the listing ends, if players have had it, as with a mirror that lags or a file that is half written.
+     * Such a file's last name may be cut short, and an earlier run may have made one more than players got.
+     *
+     * @param byNumber whether its number has to be the same. It always has to if its name is not unique.
+     */
+    @Nullable
+    Had findEnd(long first, List<Segment> listed, boolean byNumber) {
+        boolean goesOn = false;
+        for (int i = listed.size() - 1; i >= Math.max(0, listed.size() - 2); i--) {
+            long number = first + i;
+            Reference file = listed.get(i).reference();
+            if (file == null || listed.get(i).optional()) {
+                return had.stream()
+                        .filter(one -> one.number == number && one.placed == null)
+                        .findFirst()
+                        .orElse(null);
+            }
+            List<Had> named = had.stream().filter(one -> one.isCalled(file)).toList();
+            Reference before = i == 0 ? null : listed.get(i - 1).reference();
+            if (named.isEmpty() && had.stream().noneMatch(one -> one.isCalled(before))) {
+                return null;
+            }
+            Content content = reader.apply(file);
+            if (content != null && !named.isEmpty()) {
+                Had end = named.stream()
+                        .filter(one -> (one.number == number || (!byNumber && named.size() == 1)) && one.is(content))
+                        .findFirst()
+                        .orElse(null);
+                return goesOn && had.getLast().equals(end) ? null : end;
+            }
+            goesOn = content != null;
+        }
+        return null;
+    }
+}

@@ -1,0 +1,55 @@
+package hearthcast.publisher.hls;
+
+import hearthcast.client.index.TitleIndex;
+import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.read.PublishedNames;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one media playlist gives players that joined before its last {@link Leap}. Its past has new numbers, and they would play it
+ * again, so their text begins where the leap landed. For one thread at a time.
+ */
+final class Sequel {
+    private static final String SEQUENCE = "EXT-X-MEDIA-SEQUENCE";
+
+    private String start = "";
+    private long landing = Long.MIN_VALUE;
+
+    /** Their last text, which they keep until the playlist has a segment after the leap. */
+    private @Nullable String waiting;
+
+    /** @param first the number with which the adopted playlist begins */
+    void adopt(String path, TitleIndex index, long first, @Nullable Leap leap) {
+        String text = index.notes().get(TitleIndex.SEQUEL_NOTE + path);
+        if (leap != null) {
+            start = leap.start();
+            // The end may have been the index that the origins refused.
+            waiting = (text != null ? text : index.playlists().getOrDefault(path, "")).replace("#EXT-X-ENDLIST\n", "");
+        } else if (text != null) {
+            start = index.notes().getOrDefault(TitleIndex.START_NOTE + path, "");
+            landing = PublishedNames.read(path, text).number(SEQUENCE);
+            waiting = landing < first ? text : null;
+        }
+    }
+
+    /** This publisher has taken the segment of this number. */
+    void onTaken(long sequence) {
+        if (waiting != null) {
+            waiting = null;
+            landing = sequence;
+        }
+    }
+
+    /**
+     * Puts it among the index's notes, or takes it out once the window has slid to the landing.
+     *
+     * @param from gives the playlist from the segment of this number on
+     */
+    void note(Map<String, String> notes, String path, long first, String end, LongFunction<String> from) {
+        String text = waiting != null ? waiting : landing > first ? from.apply(landing) : null;
+        notes.compute(TitleIndex.SEQUEL_NOTE + path, (_, _) -> text == null ? null : text + end);
+        notes.compute(TitleIndex.START_NOTE + path, (_, _) -> text == null ? null : start);
+    }
+}

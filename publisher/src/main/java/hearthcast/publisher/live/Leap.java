@@ -1,0 +1,104 @@
+package hearthcast.publisher.live;
+
+import hearthcast.client.index.TitleIndex;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a programme's numbers beyond any that another publisher can have given players out of this one's sight. A number may
+ * not go back or name a second segment (RFC 8216, 6.2.1), and hls.js stops for good at one that does. The past moves along, under a
+ * new {@linkplain TitleIndex#START_NOTE start}. Thread-safe.
+ *
+ * <p>The other may go on for as long as a cut lasts, so the leap is long. That costs players no more than a short one: see
+ * journal/live-programmes.md.
+ */
+public final class Leap {
+    /** More than a day of one-second segments. */
+    private static final int SEGMENTS = 100_000;
+
+    /** Discontinuities or periods: more than a day of advertisements. */
+    private static final int BREAKS = 1_000;
+
+    /** It is as long again for each such time since the last known index. Segments of half a second use 86,400 numbers in it. */
+    private static final Duration COVERS = Duration.ofHours(12);
+
+    /** An index or an encoder may catch one rendition this many segments ahead of another. */
+    private static final int APART = 2;
+
+    /** A playlist's first segment after its past, by the encoder's number and by the players'. */
+    private record Landing(long number, long sequence) {}
+
+    private final InstantSource calendar;
+    private final long writtenMs;
+    private final long numbers;
+    private final int breaks;
+    private final boolean isWindowLost;
+    private final String start = newStart();
+    private @Nullable Landing first;
+
+    /** @param from the last index that is known, which may come from a disk of any age */
+    public Leap(InstantSource calendar, TitleIndex from, boolean isWindowLost) {
+        int lengths = 1 + (int) (Math.max(0, ageMs(from, calendar)) / COVERS.toMillis());
+        this.calendar = calendar;
+        this.writtenMs = from.writtenMs();
+        this.numbers = (long) lengths * SEGMENTS + most(from, "#EXTINF");
+        this.breaks = lengths * BREAKS + most(from, "#EXT-X-DISCONTINUITY");
+        this.isWindowLost = isWindowLost;
+    }
+
+    /** An id that no other publisher can have given players. */
+    public static String newStart() {
+        return Integer.toString(new SecureRandom().nextInt(1, Integer.MAX_VALUE));
+    }
+
+    /** A publisher of 0.4.0 does not date its indexes. */
+    public static long ageMs(TitleIndex index, InstantSource calendar) {
+        return index.writtenMs() == 0 ? 0 : calendar.millis() - index.writtenMs();
+    }
+
+    /** How much of the programme may have been on air since the last index that is known. */
+    public long hiddenMs() {
+        return writtenMs == 0 ? 0 : calendar.millis() - writtenMs;
+    }
+
+    public String start() {
+        return start;
+    }
+
+    /** How many segments' numbers it skips. */
+    public long numbers() {
+        return numbers;
+    }
+
+    /** How many discontinuities or period ids it skips. */
+    public int breaks() {
+        return breaks;
+    }
+
+    /** Whether the origins have lost what was listed before it. */
+    public boolean isWindowLost() {
+        return isWindowLost;
+    }
+
+    /**
+     * The encoder's number that a playlist's next sequence number is for, where it would take {@code number} by itself. Playlists that
+     * were numbered alike land alike, so that players can still switch between them.
+     */
+    public synchronized long land(long sequence, long number) {
+        first = first == null ? new Landing(number, sequence) : first;
+        long ahead = sequence - first.sequence;
+        return Math.abs(ahead) > APART || Math.abs(number - first.number) > APART ? number : first.number + ahead;
+    }
+
+    /** The leap is longer by as many as one playlist has, so that even its oldest segment is beyond. */
+    private static int most(TitleIndex index, String tag) {
+        return index.playlists().values().stream()
+                .mapToInt(text -> (int) text.lines()
+                        .filter(line -> line.strip().equals(tag) || line.startsWith(tag + ":"))
+                        .count())
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,23 @@
+package hearthcast.publisher.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.publisher.read.Reference;
+import hearthcast.publisher.read.Reference.Kind;
+import org.junit.jupiter.api.Test;
+
+class LiveFilesTest {
+    @Test
+    void whatAFileGainedIsOnItsTrackThoughTheNextSegmentIsALaterRange() {
+        LiveFiles files = new LiveFiles();
+        var first = files.placeSegment(Reference.whole(Kind.SEGMENT, "a.ts", null, ""), "a".getBytes(UTF_8), 2, 0);
+        files.grow(first, "a+".getBytes(UTF_8), true);
+        files.placeSegment(Reference.whole(Kind.SEGMENT, "b.ts", null, "").narrow(9, 1, ""), "b".getBytes(UTF_8), 2, 1);
+
+        assertThat(files.takeUnsent())
+                .filteredOn(part -> part.track() == 2)
+                .map(part -> new String(part.content().get(), UTF_8))
+                .containsExactly("a", "+", "b");
+    }
+}

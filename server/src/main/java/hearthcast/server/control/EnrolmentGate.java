@@ -1,0 +1,137 @@
+package hearthcast.server.control;
+
+import hearthcast.client.admin.Metrics;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
+import hearthcast.common.process.Resources;
+import hearthcast.core.cap.Quota;
+import hearthcast.core.cap.Reserver;
+import hearthcast.protocol.Node;
+import hearthcast.server.directory.Senders;
+import hearthcast.transport.net.Addresses;
+import hearthcast.transport.net.DatagramSocket;
+import hearthcast.transport.net.Loop;
+import hearthcast.transport.net.LoopEnv;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a control replica's handshakes with homes, and its replies to enrolments, until they fit its {@link Quota}. A home that
+ * would wait too long is hung up on, which costs no bytes, and tries again. Thread-safe.
+ */
+final class EnrolmentGate {
+    /** As captured, with the headers of all its packets. */
+    private static final int HANDSHAKE_BYTES = 1_600;
+
+    /** A replaced certificate adds to it. */
+    private static final int LONGEST_HANDSHAKE_BYTES = 2_200;
+
+    /** The most that a reply takes, with all headers. */
+    private static final int REPLY_BYTES = 600;
+
+    /** Less than the 4 s after which a home that polls gives up, or the handshake would be spent on nobody. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+
+    /** The socket is only for reserving. */
+    private static final Node NO_CORE = new Node() {
+        @Override
+        public void onDatagram(DirectBuffer datagram, int length, long from) {}
+
+        @Override
+        public void onWake() {}
+    };
+
+    private final Quota quota;
+    private final Supplier<@Nullable Listing> listing;
+    private final Loop loop;
+    private final LoopEnv env;
+    private final Semaphore firstInLine = new Semaphore(1, true);
+
+    /** The listing is null until the replica has signed one. */
+    EnrolmentGate(
+            Resources resources,
+            Server me,
+            Supplier<@Nullable Listing> listing,
+            BooleanSupplier isInForce,
+            Metrics metrics) {
+        quota = Senders.quota(metrics);
+        this.listing = listing;
+        loop = resources.add(new Loop("control-reserver"));
+        InetSocketAddress own = me.listenAt(me.port());
+        DatagramSocket socket = resources.add(DatagramSocket.bind(loop, Addresses.of(own)));
+        env = new LoopEnv(loop, socket);
+        Reserver<Node> reserver = new Reserver<>(
+                env,
+                () -> Objects.requireNonNull(listing.get()).keyring(),
+                quota,
+                () -> {
+                    Listing now = listing.get();
+                    return now == null
+                            ? Senders.ofReplica(me)
+                            : Senders.ofReplica(now, me, own, isInForce.getAsBoolean());
+                },
+                _ -> NO_CORE);
+        loop.run(() -> {
+            env.start(reserver);
+            socket.receive((datagram, length, from) -> {
+                if (listing.get() != null) {
+                    reserver.onDatagram(datagram, length, from);
+                }
+            });
+        });
+    }
+
+    /** Returns once the handshake may begin. Connections take turns. */
+    void beforeHandshake() {
+        Listing now = listing.get();
+        boolean hasFirstKeys = now != null && now.settings().rotations().isEmpty();
+        if (!await(hasFirstKeys ? HANDSHAKE_BYTES : LONGEST_HANDSHAKE_BYTES, firstInLine)) {
+            throw new UncheckedIOException(new IOException("no room under the cap for a handshake"));
+        }
+    }
+
+    /** Whether the reply may be sent. It goes ahead of handshakes, since its own has been paid for. */
+    boolean awaitReply() {
+        return await(REPLY_BYTES, new Semaphore(1));
+    }
+
+    private boolean await(int bytes, Semaphore turn) {
+        long untilNs = System.nanoTime() + LONGEST_WAIT.toNanos();
+        boolean isTaken = false;
+        quota.beginWait(bytes);
+        try {
+            if (turn.tryAcquire(LONGEST_WAIT.toNanos(), TimeUnit.NANOSECONDS)) {
+                try {
+                    isTaken = take(bytes, untilNs);
+                } finally {
+                    turn.release();
+                }
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+        } finally {
+            quota.endWait(bytes, isTaken);
+        }
+        return isTaken;
+    }
+
+    private boolean take(int bytes, long untilNs) throws InterruptedException {
+        while (!quota.tryTake(bytes)) {
+            if (System.nanoTime() - untilNs >= 0) {
+                return false;
+            }
+            loop.execute(() -> env.wakeAt(0));
+            TimeUnit.MICROSECONDS.sleep(Reserver.RETRY_US);
+        }
+        return true;
+    }
+}

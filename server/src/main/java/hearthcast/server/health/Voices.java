@@ -1,0 +1,141 @@
+package hearthcast.server.health;
+
+import hearthcast.client.health.Subject;
+import hearthcast.client.health.Subject.Service;
+import hearthcast.client.health.Word;
+import hearthcast.core.scheduler.Hearing;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.Scatter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * What a sample of one scheduler's homes has said last. It keeps the networks whose salted hashes are lowest, and a few homes of
+ * each on each topic, so its size is fixed, and a network gains nothing by speaking often or with many ids. Thread-safe.
+ */
+public final class Voices implements Hearing {
+    /** A scheduler's route for {@link #recent}. */
+    public static final String ROUTE = "/homes/voices";
+
+    /** A fault that reaches a twentieth of them passes for one of a fifth once in a billion samples. */
+    static final int MOST_NETWORKS = 128;
+
+    /** On one topic. */
+    static final int MOST_HOMES_OF_NETWORK = 16;
+
+    /**
+     * What an idle box does not speak of. A voice's topic is the first of these that it names, and those that name none share one more.
+     * So the many that are idle cannot keep out the few that play, fetch, earn or enrol.
+     */
+    private static final List<Service> TOPICS =
+            List.of(Service.PLAY, Service.ORIGIN, Service.LEDGER, Service.ENROLMENT);
+
+    /** A box beats within this time. */
+    private static final long KEPT_MS = 35_000;
+
+    /** A home that cannot enrol has tried every replica, and waited, within this time. */
+    private static final long UNENROLLED_KEPT_MS = 150_000;
+
+    /**
+     * One home's latest words.
+     *
+     * @param home below zero for those of a network that have no id yet
+     * @param atMs by the clock of whoever holds it, or counted from the present while it travels
+     */
+    public record Voice(long home, long network, long atMs, List<Long> words) {
+        Voice shifted(long byMs) {
+            return new Voice(home, network, atMs + byMs, words);
+        }
+
+        boolean isRecent(long nowMs) {
+            return nowMs - atMs <= (home < 0 ? UNENROLLED_KEPT_MS : KEPT_MS);
+        }
+    }
+
+    private record Place(int topic, Voice voice) {}
+
+    private final long salt;
+    private final LongSupplier clockMs;
+    private final NavigableMap<Long, Map<Long, Place>> byRank = new TreeMap<>();
+    private volatile long lastRank = Long.MAX_VALUE;
+
+    public Voices(long salt, LongSupplier clockMs) {
+        this.salt = salt;
+        this.clockMs = clockMs;
+    }
+
+    /** Whether a home at this address is in the sample. It takes no lock, so a shard can ask it of every beat. */
+    @Override
+    public boolean wants(long address) {
+        return rank(network(address)) <= lastRank;
+    }
+
+    /** @param address one at which the home has shown that it gets answers */
+    @Override
+    public synchronized void hear(long home, long address, List<Long> words) {
+        if (!wants(address)) {
+            return;
+        }
+        long network = network(address);
+        Map<Long, Place> homes = byRank.computeIfAbsent(rank(network), _ -> new HashMap<>());
+        List<Long> kept = words.stream().limit(Word.MOST).toList();
+        int topic = topicOf(kept);
+        homes.remove(home);
+        long taken =
+                homes.values().stream().filter(place -> place.topic == topic).count();
+        if (!kept.isEmpty() && taken < MOST_HOMES_OF_NETWORK) {
+            homes.put(home, new Place(topic, new Voice(home, network, clockMs.getAsLong(), kept)));
+        }
+        if (homes.isEmpty()) {
+            byRank.remove(rank(network));
+            lastRank = byRank.size() < MOST_NETWORKS ? Long.MAX_VALUE : lastRank;
+        } else if (byRank.size() > MOST_NETWORKS) {
+            byRank.pollLastEntry();
+            lastRank = byRank.lastKey();
+        }
+    }
+
+    /** A home at this address says that control does not answer it. */
+    public void hearUnenrolled(long address) {
+        hear(
+                rank(network(address)) | Long.MIN_VALUE,
+                address,
+                List.of(new Word(Subject.ENROLMENT, Word.Outcome.FAILED, 0).pack()));
+    }
+
+    public synchronized List<Voice> recent() {
+        long nowMs = clockMs.getAsLong();
+        List<Voice> voices = new ArrayList<>();
+        for (Map<Long, Place> homes : byRank.values()) {
+            homes.values().removeIf(place -> !place.voice.isRecent(nowMs));
+            homes.values().forEach(place -> voices.add(place.voice.shifted(-nowMs)));
+        }
+        if (byRank.values().removeIf(Map::isEmpty)) {
+            lastRank = Long.MAX_VALUE;
+        }
+        return voices;
+    }
+
+    private static int topicOf(List<Long> words) {
+        return words.stream()
+                .flatMap(packed -> Word.unpack(packed).stream())
+                .mapToInt(word -> TOPICS.indexOf(word.subject().service()))
+                .filter(topic -> topic >= 0)
+                .min()
+                .orElse(TOPICS.size());
+    }
+
+    private long rank(long network) {
+        return Scatter.mix(network ^ salt);
+    }
+
+    /** A /24 or a /48, which is the least that can be routed apart, and the most that one subscriber has. */
+    private static long network(long address) {
+        return Address.isIpv6(address) ? ~(Address.high(address) >>> 16) : Address.ipv4(address) >>> 8;
+    }
+}
