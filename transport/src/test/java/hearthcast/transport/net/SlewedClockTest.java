@@ -1,6 +1,7 @@
 package hearthcast.transport.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,8 @@ class SlewedClockTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void anOriginKeepsToItsCapWhileTheMonotonicClockRunsFast(@TempDir Path dir) throws Exception {
+        // Only the quick form gets this far without it.
+        assumeTrue(new ProcessBuilder("sh", "-c", "command -v gcc").start().waitFor() == 0, "gcc is not installed");
         String library = dir.resolve("slew.so").toString();
         run("gcc", "-shared", "-fPIC", "-o", library, "transport/src/test/resources/slew.c");
         run(
