@@ -19,8 +19,8 @@ record Admission(List<String> origins, List<String> hosts, HomeNetwork home) {
     private static final Pattern HOST = Pattern.compile(AUTHORITY);
     private static final Pattern ORIGIN = Pattern.compile("([a-z][a-z0-9+.-]*)://" + AUTHORITY + "/?");
     private static final String NOT_LISTED = "pages of that origin may not play; list it with --gateway-origin";
-    private static final String EXPOSED =
-            Gateway.SOURCE_HEADER + ", Content-Length, Content-Range, Accept-Ranges, Retry-After, ETag";
+    private static final String EXPOSED = Gateway.SOURCE_HEADER
+            + ", Content-Length, Content-Range, Accept-Ranges, Retry-After, ETag, " + PartPace.HEADER;
 
     /** The origin as a browser would name it. */
     static String origin(String text) {

@@ -3,12 +3,15 @@ package hearthcast.box.gateway;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -35,6 +38,7 @@ final class Contents {
     private final Map<Integer, Long> newest = new ConcurrentHashMap<>();
     private final Map<Integer, long[]> byTrack = new ConcurrentHashMap<>();
     private final Map<String, Document> documents = new ConcurrentHashMap<>();
+    private final Map<String, Optional<PartedPlaylist>> parted = new ConcurrentHashMap<>();
     private final Map<String, Document> sequels = new ConcurrentHashMap<>();
     private final Map<String, Map<String, Long>> unread = new ConcurrentHashMap<>();
 
@@ -162,6 +166,16 @@ final class Contents {
     Document document(String path) {
         String text = index.playlists().get(path);
         return text == null ? null : documents.computeIfAbsent(path, _ -> Document.of(text));
+    }
+
+    /** Null unless it is a running media playlist of a track with parts. */
+    @Nullable
+    PartedPlaylist parted(Title title, String path) {
+        return index.notes().containsKey(TrackParts.NEXT_NOTE + path)
+                ? parted.computeIfAbsent(
+                                path, _ -> Optional.ofNullable(PartedPlaylist.of(new Rungs(title, index), path)))
+                        .orElse(null)
+                : null;
     }
 
     /** The id of this manifest's start, or for a top playlist that of its media playlists. Empty if all players get the same. */

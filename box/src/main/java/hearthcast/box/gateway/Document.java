@@ -83,9 +83,14 @@ final class Document {
         return isPaged ? Pages.MARK.matcher(text).results().map(Pages::idIn).toList() : List.of();
     }
 
-    /** One that is written with these in place of their marks. Of the methods that change it, only {@link #edited} keeps them. */
+    /** One that is written with these in place of their marks. Of the methods that change it, only the next two keep them. */
     Document withPages(Map<String, byte[]> packed) {
         return packed.isEmpty() ? this : new Document(text, links, isXml, packed, editors);
+    }
+
+    /** One with this in place of its {@link #text}, which still has the marks. */
+    Document withText(String other) {
+        return new Document(other, of(other, isXml).links, isXml, pages, editors);
     }
 
     /** @param more gives an editor for each reading, which gets whole lines or tags, in order */

@@ -2,12 +2,9 @@ package hearthcast.box.gateway;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.time.Duration;
 
 /** Sends one playlist or MPD, or a range of it, a slice at a time. */
 final class DocumentSender {
-    /** No player pauses in mid-playlist, and one that does keeps the text in memory. */
-    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
 
     private final Reply reply;
     private final ByteRange range;
@@ -57,8 +54,6 @@ final class DocumentSender {
     private void flush() throws IOException, InterruptedException {
         reply.write(slice, 0, filled);
         filled = 0;
-        if (!reply.drain(LONGEST_PAUSE)) {
-            throw new IOException("the player has stopped reading");
-        }
+        reply.requireReading();
     }
 }

@@ -108,6 +108,11 @@ final class FileSender {
         return pieces.isEmpty() ? 0 : pieces.getLast().end();
     }
 
+    /** Where bytes from both came from. */
+    static From mix(From one, From other) {
+        return one == other || other == From.CACHE ? one : one == From.CACHE ? other : From.MIXED;
+    }
+
     static boolean hasAll(List<Piece> pieces, ByteRange wanted) {
         return pieces.stream().mapToLong(piece -> overlap(piece, wanted)).sum() == wanted.length();
     }
@@ -290,8 +295,7 @@ final class FileSender {
             verified = playback.fetch(piece, request.player(), patience, room);
         }
         playback.requireMatch(piece, verified.fetched().content());
-        From next = verified.fetched().from();
-        from = from == next || next == From.CACHE ? from : from == From.CACHE ? next : From.MIXED;
+        from = mix(from, verified.fetched().from());
         return verified;
     }
 

@@ -8,7 +8,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.transform.TransformerException;
@@ -28,6 +31,9 @@ final class LiveMpd {
 
     /** A representation that is more segments behind than this has stopped. */
     private static final int LAG_SEGMENTS = 2;
+
+    /** Sound is cut at its own frames, so its segments' lengths take turns. */
+    private static final int RECENT_RUNS = 4;
 
     /** Times in it count from its own start. */
     record Period(Element element, long startMs) {
@@ -55,6 +61,10 @@ final class LiveMpd {
                     (double) (end - number(template, OFFSET)) * 1000 / (double) number(template, "timescale"));
         }
 
+        List<Timeline> timelines() {
+            return templates().map(Timeline::new).toList();
+        }
+
         Stream<String> initializations() {
             return templates().map(one -> one.getAttribute("initialization"));
         }
@@ -78,6 +88,44 @@ final class LiveMpd {
         }
     }
 
+    /** One representation's segments. */
+    record Timeline(Element template) {
+        String lastUri() {
+            Element run = runs(template).getLast();
+            return template.getAttribute("media").replace("$Time$", Long.toString(end(run) - number(run, "d")));
+        }
+
+        /** Lets players ask for a segment from when it begins, or at most so long before its end. */
+        void offerEarly(long mostMs) {
+            long ms = Math.min(mostMs, longest() * 1000 / number(template, "timescale"));
+            template.setAttribute(
+                    "availabilityTimeOffset", BigDecimal.valueOf(ms, 3).toPlainString());
+            template.setAttribute("availabilityTimeComplete", "false");
+        }
+
+        /** Its length is a guess, and a long one: dash.js and Shaka Player fetch a segment again if it turns out longer. */
+        void addSegment() {
+            Element last = runs(template).getLast();
+            Element next = (Element) last.cloneNode(false);
+            next.removeAttribute("r");
+            next.setAttribute("t", Long.toString(end(last)));
+            next.setAttribute("d", Long.toString(longest()));
+            last.getParentNode().appendChild(next);
+        }
+
+        private long longest() {
+            return runs(template).reversed().stream()
+                    .limit(RECENT_RUNS)
+                    .mapToLong(run -> number(run, "d"))
+                    .max()
+                    .orElseThrow();
+        }
+
+        private static long end(Element run) {
+            return number(run, "t") + (number(run, "r") + 1) * number(run, "d");
+        }
+    }
+
     private final Element root;
 
     LiveMpd(String text) {
@@ -96,6 +144,11 @@ final class LiveMpd {
 
     boolean hasEnded() {
         return !root.hasAttribute(START);
+    }
+
+    long sinceEndMs(Instant now) {
+        return Duration.between(Instant.parse(root.getAttribute(START)), now).toMillis()
+                - periods().getLast().endMs();
     }
 
     /** How often players reload it, or 0 if they do not. */
@@ -169,6 +222,28 @@ final class LiveMpd {
                         .replaceAll(start -> "$1"
                                 + duration(Math.max(
                                         0, Duration.parse(start.group(2)).toMillis() - first.startMs - cutMs))));
+    }
+
+    /** Asks players to stay so far behind, and to reload so often. They go by the packager's clock if it names one, or else by this one. */
+    void describeLowLatency(long delayMs, long updateMs, Instant now) {
+        root.setAttribute("suggestedPresentationDelay", duration(delayMs));
+        root.setAttribute(UPDATE, duration(updateMs));
+        Element service = element("ServiceDescription", Map.of("id", "0"));
+        // It has no target, which Shaka Player would add to the delay.
+        service.appendChild(element("Latency", Map.of("max", Long.toString(2 * delayMs))));
+        service.appendChild(element("PlaybackRate", Map.of("min", "0.96", "max", "1.04")));
+        root.insertBefore(service, periods().getFirst().element);
+        if (Dom.children(root, "UTCTiming").isEmpty()) {
+            String time = now.truncatedTo(ChronoUnit.MILLIS).toString();
+            root.appendChild(
+                    element("UTCTiming", Map.of("schemeIdUri", "urn:mpeg:dash:utc:direct:2014", "value", time)));
+        }
+    }
+
+    private Element element(String name, Map<String, String> attributes) {
+        Element made = root.getOwnerDocument().createElement(root.getTagName().replace("MPD", name));
+        attributes.forEach(made::setAttribute);
+        return made;
     }
 
     String text() {

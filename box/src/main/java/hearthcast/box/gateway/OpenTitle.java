@@ -41,6 +41,7 @@ final class OpenTitle {
     private final Playback playback;
     private final Map<String, ShownMpd> mpds;
     private final EdgeLag lag;
+    private final IndexVigil vigil;
     private final Mixture mixture = new Mixture();
     private final Rewinders rewinders = new Rewinders();
     private final LongSupplier clockNs;
@@ -86,6 +87,7 @@ final class OpenTitle {
         news = new IndexNews(title.id(), segmentNs, fetcher, indexes, clockNs);
         playback = new Playback(title.id(), title.nonce(), fetcher, segments, this::onFetched);
         lag = new EdgeLag(segmentNs / 1_000);
+        vigil = new IndexVigil(this, fetcher, segmentNs);
     }
 
     /** As it was listed when it was opened. */
@@ -105,6 +107,10 @@ final class OpenTitle {
 
     Playback playback() {
         return playback;
+    }
+
+    IndexVigil vigil() {
+        return vigil;
     }
 
     Mixture mixture() {
@@ -320,6 +326,7 @@ final class OpenTitle {
         movedNs = confirmedNs;
         lookedNs = confirmedNs;
         doubtAfterNs = 0;
+        vigil.onIndex(loaded);
         return loaded;
     }
 

@@ -57,6 +57,11 @@ final class OpenTitles {
         /** A segment of an automatic stream, and its media if that has been fetched. The sender takes that out, so that it can let go of it. */
         record Chosen(File file, byte[] initialization, AtomicReference<@Nullable Fetched> inHand) implements Found {}
 
+        /** A part, or the segment that begins with it and is still growing. */
+        record Parts(Title title, OpenTitle opened, PartName name, boolean isSegment) implements Found {}
+
+        record Malformed(String why) implements Found {}
+
         record Redirect(HttpResponseStatus status, String location) implements Found {}
 
         /** At the title's fallback. */
@@ -106,7 +111,8 @@ final class OpenTitles {
         OpenTitle opened = open(title);
         boolean isReplaced = !target.programme().isEmpty() && isReplaced(title);
         Contents contents = opened.knownIndex();
-        if (contents == null || !holds(pages.file(title, contents, request), request)) {
+        boolean isHeld = !isReplaced && opened.vigil().holds(title, request);
+        if (contents == null || !(isHeld || holds(pages.file(title, contents, request), request))) {
             contents = refreshed(opened, contents, request, isReplaced);
             trim();
         }
@@ -185,7 +191,12 @@ final class OpenTitles {
         Document listed = known == null ? null : known.document(request.target().path());
         try {
             Contents current = opened.currentIndex(
-                    request.patience(), listed != null && !listed.isXml() && !listed.listsPlaylists() && !isReplaced);
+                    request.patience(),
+                    listed != null
+                            && !listed.isXml()
+                            && !listed.listsPlaylists()
+                            && !isReplaced
+                            && !opened.playback().parts().areStated());
             return names(opened.title(), current, request) && !isReplaced
                     ? current
                     : opened.certainIndex(request.patience());

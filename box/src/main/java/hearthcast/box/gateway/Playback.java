@@ -41,6 +41,7 @@ final class Playback {
     private final SegmentFetcher fetcher;
     private final Segments segments;
     private final Consumer<Piece> onFetched;
+    private final EditionParts parts;
     private final Map<Long, byte[]> kept = new ConcurrentHashMap<>();
 
     /** By each ladder's top track. */
@@ -61,6 +62,19 @@ final class Playback {
         this.fetcher = fetcher;
         this.segments = segments;
         this.onFetched = onFetched;
+        parts = new EditionParts(id, fetcher, segments, this::outlook);
+    }
+
+    EditionParts parts() {
+        return parts;
+    }
+
+    /** From its own track, though it has parts. */
+    Fetched fetchWhole(Piece piece, Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
+        Fetched whole = segments.fetch(key(piece), LEAST_ATTEMPT, patience, true, room, () -> {});
+        requireOwnEdition();
+        requireMatch(piece, whole.content());
+        return whole;
     }
 
     long key(Piece piece) {
@@ -102,9 +116,13 @@ final class Playback {
         Patience patience = request.patience();
         Duration time = Duration.of(LateChoice.timeUs(title.tracks().get(top.track())), ChronoUnit.MICROS);
         boolean isAwaited = guide(title, top).step(title, top.sequence());
-        Fetched best = request.target().waited().isZero()
-                ? segments.tryAnyRung(key(top), patience.atMost(time), patience, isAwaited, room)
+        boolean isFirstRound = request.target().waited().isZero();
+        Fetched best = isFirstRound && parts.covers(top.track(), top.sequence())
+                ? parts.assemble(parts.advised(top.track(), top.sequence()), top.sequence(), patience)
                 : null;
+        if (best == null && isFirstRound) {
+            best = segments.tryAnyRung(key(top), patience.atMost(time), patience, isAwaited, room);
+        }
         if (best == null) {
             long lowest = SegmentKey.onTrack(key(top), title.lowest(top.track()));
             best = isListed.test(lowest)
@@ -143,7 +161,7 @@ final class Playback {
         }
     }
 
-    private void requireOwnEdition() throws Unavailable {
+    void requireOwnEdition() throws Unavailable {
         Title listed = fetcher.catalog().title(id);
         if (listed != null && !listed.nonce().equals(nonce)) {
             throw Unavailable.of(new RefusedException(Refusal.UNKNOWN_TITLE, 0));
@@ -153,7 +171,7 @@ final class Playback {
     private Guide guide(Title title, Piece piece) {
         return guides.computeIfAbsent(
                         title.top(piece.track()),
-                        top -> new Guides(() -> new Guide(top, this::outlook, Playback::nowUs)))
+                        top -> new Guides(() -> new Guide(top, this::advise, Playback::nowUs)))
                 .of(piece.sequence());
     }
 
@@ -177,6 +195,12 @@ final class Playback {
         Runnable requested = () -> guide.onRequested(title, piece.track(), piece.sequence());
         OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
         Guide pacer = isAwaited ? null : guide;
+        Fetched joined =
+                piece.edition() == Piece.OWN ? parts.assemble(piece.track(), piece.sequence(), patience) : null;
+        if (joined != null && piece.matches(joined.content())) {
+            requested.run();
+            return new Verified(joined, pacer);
+        }
         Duration playing = Duration.ofMillis(track.segmentMs());
         boolean fitsARound = playing.compareTo(patience.remaining()) < 0;
         if (trialUs.isPresent() && fitsARound && player.takesRefusal() && segments.isShortage()) {
@@ -195,7 +219,8 @@ final class Playback {
         if (title == null || track >= title.tracks().size()) {
             return Pace.NONE;
         }
-        Guide.Pace whole = guide.pace(title, track, piece.sequence(), piece.length(), isBrowser);
+        Guide.Pace whole = guide.pace(
+                title, track, piece.sequence(), piece.length(), isBrowser && !parts.covers(track, piece.sequence()));
         return new Pace(
                 Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(whole.timeUs() * bytes / piece.length())),
                 whole.isShort());
@@ -211,6 +236,13 @@ final class Playback {
                         .mapToLong(one -> one.getValue().latest().surplusUs(title))
                         .min()
                         .orElse(0);
+    }
+
+    /** Asking about a whole segment would have it read ahead, beside its parts. */
+    private int advise(long segment) {
+        int top = SegmentKey.track(segment);
+        int sequence = SegmentKey.sequence(segment);
+        return parts.covers(top, sequence) ? parts.advised(top, sequence) : outlook(segment);
     }
 
     private int outlook(long segment) {

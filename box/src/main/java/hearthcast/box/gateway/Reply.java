@@ -28,6 +28,9 @@ final class Reply {
     /** Players stop reading while their buffer is full or they are paused; after this they have to reconnect. */
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
 
+    /** No player pauses within a playlist or a part, and one that does keeps it in memory. */
+    private static final Duration LONGEST_HITCH = Duration.ofSeconds(10);
+
     private final Channel channel;
     private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     private byte[] slice = {};
@@ -62,6 +65,11 @@ final class Reply {
     void start(HttpResponseStatus status, long length) {
         headers().set("Content-Length", length);
         start(status);
+    }
+
+    void startInChunks() {
+        headers().set("Transfer-Encoding", "chunked");
+        start(HttpResponseStatus.OK);
     }
 
     /** Starts the answer for a file, or for this range of it. Returns the bytes that are to follow. */
@@ -103,6 +111,12 @@ final class Reply {
 
     void drain() throws IOException, InterruptedException {
         while (!drain(LONGEST_PAUSE)) {}
+    }
+
+    void requireReading() throws IOException, InterruptedException {
+        if (!drain(LONGEST_HITCH)) {
+            throw new IOException("the player has stopped reading");
+        }
     }
 
     void finish() throws IOException, InterruptedException {

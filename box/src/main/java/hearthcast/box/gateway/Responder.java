@@ -32,7 +32,7 @@ final class Responder {
     private final Memory forSegments;
     private final Memory forDocuments;
     private final OpenTitles titles;
-    private final AutoStreams streams;
+    private final LowLatency streams;
     private final Starts starts;
     private final Reloaders reloaders;
     private final FallbackMpds fallbackMpds = new FallbackMpds();
@@ -48,7 +48,7 @@ final class Responder {
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
         titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, System::nanoTime);
         starts = new Starts(fetcher);
-        streams = new AutoStreams(titles, forSegments);
+        streams = new LowLatency(titles, new AutoStreams(titles, forSegments));
     }
 
     Counters<GatewayCounter> counters() {
@@ -169,6 +169,9 @@ final class Responder {
                 count(GatewayCounter.CUT_OFF, 1);
                 sendAway(location, title, request, reply);
             }
+            case Found.Parts parts ->
+                new PartAnswer(parts, request, reply, forSegments, this::count, pilot.played()).send();
+            case Found.Malformed(String why) -> reply.text(HttpResponseStatus.BAD_REQUEST, why);
             case Found.NoContent _ -> reply.noContent();
             case Found.Nothing(String why) -> notFound(why, reply);
         }

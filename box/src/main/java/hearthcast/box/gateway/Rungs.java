@@ -148,7 +148,7 @@ record Rungs(Title title, TitleIndex index) {
                 .anyMatch(piece -> piece.track() == track);
     }
 
-    private List<Piece> file(String playlist, PlaylistLine line) {
+    List<Piece> file(String playlist, PlaylistLine line) {
         return index.files().getOrDefault(resolve(playlist, Objects.requireNonNullElse(line.uri(), "")), List.of());
     }
 

@@ -215,7 +215,8 @@ final class Segments {
         }
     }
 
-    private CompletableFuture<Fetched> start(long segment, Duration deadline, boolean startup) {
+    /** One attempt, which nobody waits for yet. */
+    CompletableFuture<Fetched> start(long segment, Duration deadline, boolean startup) {
         return start(new Name(segment, nonce(segment), false), deadline, startup);
     }
 

@@ -26,6 +26,19 @@ final class SentBytes {
         }
     }
 
+    /** A segment has been put together from these parts, whose downloads now account for it. */
+    synchronized void onJoined(long segment, long[] parts) {
+        for (long part : parts) {
+            Unsent unsent = downloads.remove(part);
+            if (unsent != null) {
+                downloads.merge(
+                        segment,
+                        unsent,
+                        (one, other) -> new Unsent(one.bytes + other.bytes, one.centralBytes + other.centralBytes));
+            }
+        }
+    }
+
     synchronized void onSent(long segment, int bytes, Played played) {
         Unsent unsent = downloads.getOrDefault(segment, new Unsent(0, 0));
         long downloaded = Math.min(bytes, unsent.bytes);

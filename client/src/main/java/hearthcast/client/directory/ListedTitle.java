@@ -34,8 +34,11 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
                 .number(title.programme());
         out.flag(isReplaced).text(fallback).number(predecessors.size());
         predecessors.forEach(out::number);
-        if (title.parity()) {
-            out.flag(true);
+        if (title.parity() || title.hasParts()) {
+            out.flag(title.parity());
+        }
+        if (title.hasParts()) {
+            title.tracks().forEach(track -> out.number(track.partMs()));
         }
         return out.toBytes();
     }
@@ -71,7 +74,12 @@ record ListedTitle(Title title, boolean isReplaced, String fallback, List<Intege
             for (int left = in.count(); left > 0; left--) {
                 predecessors.add(in.integer());
             }
-            return new ListedTitle(title.withParity(in.hasMore() && in.flag()), isReplaced, fallback, predecessors);
+            boolean parity = in.hasMore() && in.flag();
+            for (int i = 0; i < tracks.length && in.hasMore(); i++) {
+                tracks[i] = tracks[i].withPartMs(in.integer());
+            }
+            return new ListedTitle(
+                    title.withParity(parity).withTracks(List.of(tracks)), isReplaced, fallback, predecessors);
         } catch (Rejected e) {
             throw new UncheckedIOException(e);
         }

@@ -2,6 +2,7 @@ package hearthcast.client.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public record GatewayLink(int end, @Nullable String query) {
     public static final Pattern ATTRIBUTE =
             Pattern.compile("(?<=[:,])(\\s*(?:[A-Z0-9-]*-URI|URI|X-ASSET-LIST)=\")([^\"]+)");
 
+    private static final Set<String> LINKING_TAGS = Set.of("EXT-X-DATERANGE", "EXT-X-PART", "EXT-X-PRELOAD-HINT");
     private static final Pattern LINE = Pattern.compile("[^\r\n]+");
 
     /** A segment's URL in an attribute, or a BaseURL that names a file, as the publisher writes them. */
@@ -43,7 +45,7 @@ public record GatewayLink(int end, @Nullable String query) {
             String uri = line.uri();
             if (uri != null) {
                 add(links, uri, found.start() + line.uriStart());
-            } else if (line.tag().equals("EXT-X-DATERANGE")) {
+            } else if (LINKING_TAGS.contains(line.tag())) {
                 for (Matcher link = ATTRIBUTE.matcher(line.text()); link.find(); ) {
                     add(links, link.group(2), found.start() + link.start(2));
                 }

@@ -32,11 +32,11 @@ public final class TrackLayout {
     /** The query parameter, a title's id, that keeps a player on the edition whose playlist it has. */
     public static final String EDITION_PARAMETER = "hearthcast-edition";
 
-    private static final Pattern OWN_NAME = Pattern.compile("hearthcast-((files|live|keys)/|[0-9]+-[0-9]+-)");
+    private static final Pattern OWN_NAME = Pattern.compile("hearthcast-((files|live|keys)/|part-|[0-9]+-[0-9]+-)");
 
     private TrackLayout() {}
 
-    /** Whether a path or manifest has names that the publisher made up, and that its source therefore lacks. */
+    /** Whether a path or manifest has names that the publisher or a gateway made up, and that its source therefore lacks. */
     public static boolean hasOwnNames(String text) {
         return OWN_NAME.matcher(text).find();
     }

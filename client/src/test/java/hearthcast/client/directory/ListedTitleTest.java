@@ -42,6 +42,17 @@ class ListedTitleTest {
                 .isEqualTo(coded);
     }
 
+    @Test
+    void soDoTheLengthsOfAChannelsParts() {
+        Track whole = FILM.tracks().getFirst();
+        Title channel = new Title(7, "tv", List.of(whole, whole), true, 0, 0);
+        Title parted = channel.withTracks(List.of(whole, whole.withPartMs(500)));
+        byte[] packed = listed(parted).pack();
+
+        assertThat(packed).startsWith(listed(channel).pack());
+        assertThat(ListedTitle.unpack(packed, 7, 0)).isEqualTo(listed(parted));
+    }
+
     private static ListedTitle listed(Title title) {
         return new ListedTitle(title, false, "", List.of(3));
     }

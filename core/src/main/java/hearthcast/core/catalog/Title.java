@@ -136,6 +136,10 @@ public record Title(
                 && tracks.get(track).partMs() > 0;
     }
 
+    public boolean hasParts() {
+        return live && IntStream.range(0, tracks.size()).anyMatch(this::hasParts);
+    }
+
     public boolean isPartTrack(int track) {
         return hasParts(Track.segmentsOf(track));
     }

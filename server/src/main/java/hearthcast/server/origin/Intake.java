@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 public final class Intake {
     public static final String BUSY = "it is busy with as many segments as its heap allows";
 
-    /** The six rooms take three eighths of the heap. */
+    /** The seven rooms take under half of the heap. */
     private static final int HEAP_PER_ROOM = 16;
 
     /** A body is in memory as it was read in pieces, joined up, and cut into segments. */
@@ -39,6 +39,7 @@ public final class Intake {
     private final Semaphore liveUploads;
     private final Semaphore uploads;
     private final Semaphore handed;
+    private final Semaphore parts;
     private final Semaphore copies;
     private final Semaphore answers;
     private final Semaphore liveAnswers;
@@ -48,6 +49,7 @@ public final class Intake {
         liveUploads = new Semaphore(roomKib, true);
         uploads = new Semaphore(roomKib, true);
         handed = new Semaphore(roomKib, true);
+        parts = new Semaphore(roomKib, true);
         copies = new Semaphore(roomKib, true);
         liveAnswers = new Semaphore(roomKib, true);
         answers = new Semaphore(roomKib, true);
@@ -67,6 +69,11 @@ public final class Intake {
     /** For a live upload that another origin has handed over, which keeps its room there meanwhile. */
     Runnable handed(AdminRequest request, long bodyBytes) throws IOException, InterruptedException {
         return enter(handed, bodyBytes);
+    }
+
+    /** For live parts, which wait for nothing once they are in. */
+    Runnable parts(AdminRequest request, long bodyBytes) throws IOException, InterruptedException {
+        return enter(parts, bodyBytes);
     }
 
     Runnable copy(AdminRequest request, long bodyBytes) throws IOException, InterruptedException {

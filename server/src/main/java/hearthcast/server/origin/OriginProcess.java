@@ -100,6 +100,7 @@ public final class OriginProcess implements AutoCloseable {
     private final Janitor janitor;
     private final DiskWatch disk;
     private final StalledChannels channels = new StalledChannels(this::content);
+    private final PartStore parts = new PartStore(Runtime.getRuntime().maxMemory() / 16, System::nanoTime);
     private final PartialUploads partials =
             new PartialUploads(Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
 
@@ -120,7 +121,8 @@ public final class OriginProcess implements AutoCloseable {
         this.resources = resources;
         shrink = hooks.shrink();
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
-        OriginRoutes.serve(admin, new Intake(Runtime.getRuntime().maxMemory()), () -> routes);
+        Intake intake = new Intake(Runtime.getRuntime().maxMemory());
+        OriginRoutes.serve(admin, intake, () -> routes);
         resources.add(FolderLock.take(dataDir));
         loop = resources.add(new Loop("origin"));
         loop.requireSocketQueues();
@@ -139,7 +141,8 @@ public final class OriginProcess implements AutoCloseable {
                 store, directory::listing, peers, own, new Refill(store, peers, this::onStored, links::suspect));
         cache = new SourceCache(dataDir.resolve("cache"), verifier, directory::manifestKeys, cacheBytes);
         sources = new Sources(store, peers, directory::listing, relister, System::nanoTime);
-        reads = resources.add(new ReadThrough(store, cache, sources, verifier, peers, repair, directory::catalog, own));
+        reads = resources.add(
+                new ReadThrough(store, parts, cache, sources, verifier, peers, repair, directory::catalog, own));
         janitor = new Janitor(store, cache);
 
         Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
@@ -192,6 +195,7 @@ public final class OriginProcess implements AutoCloseable {
         admin.health("chores", chores::problem);
         report(admin);
         TitleFaults.serve(admin, repair, sources);
+        new PartRoutes(parts, directory, own, peers, this::announceIfLive).serve(admin, intake);
         routes = new OriginRoutes(
                 store, directory, peers, repair, partials, own, channels, () -> share() == 0, this::onStored);
         resources.add(routes::stop);
@@ -332,6 +336,7 @@ public final class OriginProcess implements AutoCloseable {
     /** Deletes what nobody needs. */
     private Duration sweep() throws IOException {
         partials.forgetAbandoned();
+        parts.forgetOld();
         janitor.sweep(directory.listing());
         return SWEEP_EVERY;
     }

@@ -622,7 +622,7 @@ final class OriginStore implements AutoCloseable {
         return new IOException("title id " + title + " belongs to another edition, by this origin's directory");
     }
 
-    private static BadInput taken(long key) {
+    static BadInput taken(long key) {
         return new BadInput("segment " + SegmentKey.format(key) + TAKEN);
     }
 

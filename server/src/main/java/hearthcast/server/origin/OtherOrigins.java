@@ -112,6 +112,15 @@ public final class OtherOrigins {
         }
     }
 
+    /** Passes live parts on, and waits for nobody. One that misses them reads through if it is asked for them. */
+    void toss(List<Server> to, String path, byte[] body) {
+        long untilNs = System.nanoTime() + PartRoutes.USELESS_AFTER.toNanos();
+        for (Server peer : reachable(to)) {
+            Thread.startVirtualThread(new FutureTask<>(
+                    () -> watch.call(peer, "PUT", path, body, () -> System.nanoTime() - untilNs > 0)));
+        }
+    }
+
     /** Gives an upload to the first of these that takes it. A refusal is thrown as it came. */
     void handOver(List<Server> keepers, String path, byte[] body) throws IOException {
         IOException failure = new IOException("none of its origins is in reach");
@@ -165,6 +174,11 @@ public final class OtherOrigins {
         return copies(watch, peer, OriginRoutes.COPIES + "?live=1", List.of(key));
     }
 
+    /** The same for a live part, which waits for no disk. */
+    List<Segment> partCopy(Server peer, long key) throws IOException {
+        return decoded(peer, watch.call(peer, "GET", PartRoutes.COPIES + "?key=" + key, new byte[0]));
+    }
+
     /** The links that the peer has for these keys, unverified. */
     Links links(Server peer, int title, List<Long> keys) throws IOException {
         String path = OriginRoutes.LINK_COPIES + "?title=" + title;
@@ -182,7 +196,11 @@ public final class OtherOrigins {
 
     private static List<Segment> copies(OriginWatch watch, Server origin, String path, List<Long> keys)
             throws IOException {
-        List<Segment> segments = SegmentCodec.decode(watch.download(origin, path, Json.MAPPER.writeValueAsBytes(keys)));
+        return decoded(origin, watch.download(origin, path, Json.MAPPER.writeValueAsBytes(keys)));
+    }
+
+    private static List<Segment> decoded(Server origin, byte[] answer) throws IOException {
+        List<Segment> segments = SegmentCodec.decode(answer);
         if (segments == null) {
             throw new IOException(origin.name() + " did not answer with segments");
         }

@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What viewers are served from: the disk, and for what that lacks, the service's store or another origin. Requests for one segment share one
+ * What viewers are served from: the disk or, for live parts, memory, and for what those lack, the service's store or another origin. Requests for one segment share one
  * search, and one that found nothing answers for the next requests too. Thread-safe.
  */
 final class ReadThrough implements SegmentStore, AutoCloseable {
@@ -56,6 +56,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private static final Duration SHARED_FOR = Duration.ofSeconds(5);
 
     private final OriginStore store;
+    private final PartStore parts;
     private final SourceCache cache;
     private final Sources sources;
     private final Verifier verifier;
@@ -75,6 +76,7 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     ReadThrough(
             OriginStore store,
+            PartStore parts,
             SourceCache cache,
             Sources sources,
             Verifier verifier,
@@ -86,11 +88,12 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
         this.own = own;
         this.live = new LiveReads(
                 this::holders,
-                (keeper, key) -> genuine(key, peers.liveCopy(keeper, key)),
+                (keeper, key) -> genuine(key, isPart(key) ? peers.partCopy(keeper, key) : peers.liveCopy(keeper, key)),
                 Runtime.getRuntime().maxMemory() / 8);
         this.disk = store.disk();
         this.writes = new SpareWrites(disk, MAX_SEARCHES, PATIENCE);
         this.store = store;
+        this.parts = parts;
         this.cache = cache;
         this.sources = sources;
         this.verifier = verifier;
@@ -100,6 +103,10 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     @Override
     public void read(long key, Consumer<@Nullable Segment> done) {
+        if (isPart(key)) {
+            lookElsewhere(key, done);
+            return;
+        }
         readers.<Segment>read(() -> disk.<@Nullable Segment>read(() -> store.read(key)), segment -> {
             if (segment == null) {
                 lookElsewhere(key, done);
@@ -111,6 +118,9 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
 
     @Override
     public Reader reader(long key, int first, int end) {
+        if (isPart(key)) {
+            return SegmentStore.super.reader(key, first, end);
+        }
         Supplier<@Nullable Stretch> cached = cache.cursor(key, first, end, buffers);
         Supplier<@Nullable Stretch> cursor = cached != null ? cached : store.cursor(key, first, end, buffers);
         return new Reader() {
@@ -164,13 +174,23 @@ final class ReadThrough implements SegmentStore, AutoCloseable {
     private void lookElsewhere(long key, Consumer<@Nullable Segment> done) {
         Title title = catalog.get().title(SegmentKey.title(key));
         boolean isLive = title != null && title.live() && !store.isTrimmed(key);
-        var _ = (isLive ? searchLive(key) : search(key))
+        var _ = (isPart(key) ? searchPart(key) : isLive ? searchLive(key) : search(key))
                 .copy()
                 .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .thenAccept(found -> {
                     failedReads.add(found.isEmpty() && (!isLive || live.isKnownToBePublished(key)) ? 1 : 0);
                     done.accept(found.orElse(null));
                 });
+    }
+
+    private boolean isPart(long key) {
+        Title title = catalog.get().title(SegmentKey.title(key));
+        return title != null && title.isPartTrack(SegmentKey.track(key));
+    }
+
+    private CompletableFuture<Optional<Segment>> searchPart(long key) {
+        return parts.read(key)
+                .thenCompose(held -> held.isPresent() ? CompletableFuture.completedFuture(held) : live.read(key));
     }
 
     /** Whom to ask for a live edition. While none of its keepers has all of it, the rest may be with those that kept it before. */

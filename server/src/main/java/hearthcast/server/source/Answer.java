@@ -84,6 +84,10 @@ final class Answer implements AutoCloseable {
         return length() < 0 && !isCompressed() && transferCoding().isEmpty();
     }
 
+    boolean isChunked() {
+        return !isCompressed() && !transferCoding().isEmpty();
+    }
+
     /** Refuses an answer whose headers disagree on that. */
     Extent extent() throws Refused {
         long sent = isCompressed() ? -1 : length();

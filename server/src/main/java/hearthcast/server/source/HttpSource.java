@@ -6,6 +6,7 @@ import hearthcast.protocol.Backoff;
 import hearthcast.server.format.FileRole;
 import hearthcast.server.format.Format;
 import hearthcast.server.source.Answer.Extent;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -198,6 +200,28 @@ public final class HttpSource {
                     }
                     return new Body(answer.url(), bytes, answer.stat(bytes.length));
                 }));
+    }
+
+    /** A file that is sent while it is made, to be closed by the caller. Null unless it comes in chunks, so that its end is certain. */
+    public @Nullable InputStream asItComes(URI file, FileRole role) throws IOException {
+        return request(file, true, url -> {
+                    Answer answer = client.get(url, null, false);
+                    InputStream body = null;
+                    try {
+                        body = answer.isChunked() ? answer.body(role) : null;
+                    } finally {
+                        if (body == null) {
+                            answer.close();
+                        }
+                    }
+                    return Optional.ofNullable(body).<InputStream>map(open -> new FilterInputStream(open) {
+                        @Override
+                        public void close() throws IOException {
+                            answer.close();
+                        }
+                    });
+                })
+                .orElse(null);
     }
 
     /** Exactly these bytes, of a file that has this size or {@link #ANY_SIZE}. */

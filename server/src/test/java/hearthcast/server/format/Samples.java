@@ -28,12 +28,12 @@ public final class Samples {
         return out.array();
     }
 
-    /** An MP4's header, with one track that counts in milliseconds and has samples of 40. */
+    /** An MP4's header, with one track that counts in milliseconds and has samples of 40, which depend on others. */
     public static byte[] header() {
         return box(
                 "moov",
                 box("trak", box("tkhd", words(0, 0, 0, 1)), box("mdia", box("mdhd", words(0, 0, 0, 1000)))),
-                box("mvex", box("trex", words(0, 1, 1, 40))));
+                box("mvex", box("trex", words(0, 1, 1, 40, 0, 0x10000))));
     }
 
     /** One sample for that header. Fragments take turns in the three ways to give its duration. */
@@ -54,7 +54,20 @@ public final class Samples {
         return joined(box("moof", track), box("mdat", words(startMs)));
     }
 
-    private static byte[] box(String type, byte[]... parts) {
+    /** A CMAF chunk of one sample. */
+    public static byte[] chunk(int durationMs, boolean isIndependent) {
+        return chunk(fields("tfhd", 0xa, 1, 1, durationMs), fields("trun", 0x5, 1, 0, isIndependent ? 0 : 0x10000));
+    }
+
+    static byte[] chunk(byte[] header, byte[] run) {
+        return joined(box("moof", box("traf", header, run)), fields("mdat", 1, 2, 3));
+    }
+
+    static byte[] fields(String type, int... values) {
+        return box(type, words(values));
+    }
+
+    static byte[] box(String type, byte[]... parts) {
         byte[] content = joined(parts);
         return joined(words(8 + content.length), type.getBytes(UTF_8), content);
     }
@@ -65,7 +78,7 @@ public final class Samples {
         return out.array();
     }
 
-    private static byte[] joined(byte[]... parts) {
+    public static byte[] joined(byte[]... parts) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         List.of(parts).forEach(out::writeBytes);
         return out.toByteArray();

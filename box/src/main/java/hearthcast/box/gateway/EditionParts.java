@@ -1,0 +1,365 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.Fetched;
+import hearthcast.client.RefusedException;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.client.directory.Played;
+import hearthcast.client.index.TitleIndex.Rung;
+import hearthcast.client.index.TrackParts;
+import hearthcast.client.index.TrackParts.Parted;
+import hearthcast.client.index.TrackParts.Stated;
+import hearthcast.core.catalog.PartHeader;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of one low-latency edition: those that its index states, and those that are newer. Thread-safe. */
+final class EditionParts {
+    /** What a player at the edge has left to play when a part is due. */
+    private static final Duration SLACK = Duration.ofMillis(1500);
+
+    /** So that asking again after a refusal is never a busy loop. */
+    private static final Executor AFTER_A_PAUSE =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+    /** The last few segments of each rendition that a home's players have. */
+    private static final int MOST_GROWING = 64;
+
+    /** Of all tracks, in about a megabyte. A player that has stalled or paused asks for parts long after they were listed. */
+    private static final int MOST_REMEMBERED = 4_096;
+
+    /** Relays keep 24, of which the newest are those of the segment that is growing. */
+    private static final int RELAYED_PARTS = 20;
+
+    private static final Duration PROBE_DEADLINE = Duration.ofSeconds(1);
+
+    private final int id;
+    private final SegmentFetcher fetcher;
+    private final Segments segments;
+    private final LongToIntFunction outlook;
+    private final News news = new News();
+
+    /** By the name of their first parts. */
+    private final SequencedMap<PartName, GrowingSegment> growing = new LinkedHashMap<>();
+
+    /** By each ladder's top track, the furthest segment that a player has asked for. */
+    private final Map<Integer, Long> played = new ConcurrentHashMap<>();
+
+    private final Map<Integer, Long> askedNs = new ConcurrentHashMap<>();
+
+    private final SequencedMap<Long, Parted> listed = new LinkedHashMap<>();
+
+    private volatile Map<Integer, TrackParts> stated = Map.of();
+
+    /** The top tracks of ladders whose rungs can be mixed. */
+    private volatile List<Integer> seamless = List.of();
+
+    EditionParts(int id, SegmentFetcher fetcher, Segments segments, LongToIntFunction outlook) {
+        this.id = id;
+        this.fetcher = fetcher;
+        this.segments = segments;
+        this.outlook = outlook;
+    }
+
+    News news() {
+        return news;
+    }
+
+    void onIndex(Contents contents) {
+        seamless = contents.index().rungs().stream()
+                .filter(Rung::isSeamless)
+                .map(Rung::track)
+                .toList();
+        Map<Integer, TrackParts> now = TrackParts.in(contents.index());
+        synchronized (listed) {
+            now.forEach((track, parts) ->
+                    parts.recent().forEach(one -> listed.put(SegmentKey.of(id, track, one.sequence()), one)));
+            while (listed.size() > MOST_REMEMBERED) {
+                listed.pollFirstEntry();
+            }
+        }
+        stated = now;
+        news.tell();
+    }
+
+    /** Whether the newest index offers any. */
+    boolean areStated() {
+        return !stated.isEmpty();
+    }
+
+    boolean areStated(int track) {
+        return stated.containsKey(track);
+    }
+
+    /** These bytes of a part or segment have gone to a player. */
+    void onSent(long key, int bytes, Played counts) {
+        segments.sentBytes().onSent(key, bytes, counts);
+    }
+
+    long key(int partTrack, int number) {
+        return SegmentKey.of(id, partTrack, number);
+    }
+
+    /** How long such a part or segment usually plays. */
+    Duration duration(long key) {
+        Track track = fetcher.catalog().track(key);
+        return Duration.ofMillis(track == null ? 0 : track.segmentMs());
+    }
+
+    /** Whether the index has gone past this segment of a part's rendition. */
+    boolean isListed(long key, int sequence) {
+        return ahead(Track.segmentsOf(SegmentKey.track(key)), sequence) < 0;
+    }
+
+    /** 0 for the segment that is growing, and less if the index has gone past it, or states no parts for the track. */
+    int ahead(int track, int sequence) {
+        TrackParts parts = stated.get(track);
+        return parts == null ? -1 : sequence - parts.nextSegment();
+    }
+
+    /** The viewer holds the request until the part is published. */
+    CompletableFuture<Fetched> request(long key) {
+        CompletableFuture<Fetched> part = segments.start(key, duration(key).plus(SLACK), false)
+                .exceptionallyComposeAsync(CompletableFuture::failedFuture, AFTER_A_PAUSE);
+        var _ = part.isDone() ? part : part.whenComplete((_, _) -> news.tell());
+        return part;
+    }
+
+    /** A part that has been published. Null if it cannot be had. Blocks. */
+    @Nullable
+    Fetched fetch(long key, Patience patience) throws Unavailable, InterruptedException {
+        return await(key, request(key), patience);
+    }
+
+    /** One that is only slow is tried again, since its whole segment would be slower still. */
+    private @Nullable Fetched await(long key, CompletableFuture<Fetched> begun, Patience patience)
+            throws Unavailable, InterruptedException {
+        for (CompletableFuture<Fetched> part = begun; patience.outlasts(part); part = request(key)) {
+            if (part.state() == Future.State.SUCCESS) {
+                return part.resultNow();
+            }
+            if (!(part.exceptionNow() instanceof RefusedException refused
+                    && Unavailable.of(refused).mayBeOverload())) {
+                return null;
+            }
+        }
+        throw Patience.exhausted();
+    }
+
+    /** The segment of this part, which is followed from now on. Null if the index does not say where its parts begin. */
+    synchronized @Nullable GrowingSegment follow(PartName name) {
+        GrowingSegment known = followed(name);
+        int first = firstNumber(name.track(), name.segment());
+        if (first < 0 || (known != null && known.progress().stage() != GrowingSegment.Stage.LEFT)) {
+            return known;
+        }
+        int lowest = lowestAlike(name.track());
+        int before = known == null ? Track.NONE : known.firstTrack();
+        boolean hasChoice =
+                name.isAuto() && before == Track.NONE && lowest != name.track() && seamless.contains(name.track());
+        int fixed = before == Track.NONE ? Track.partsOf(name.track()) : before;
+        GrowingSegment begun =
+                new GrowingSegment(this, name.segment(), first, hasChoice ? Track.NONE : fixed, Track.partsOf(lowest));
+        Parted whole = listed(name.track(), name.segment());
+        if (whole != null) {
+            begun.onPublished(first + whole.parts().size() - 1);
+        }
+        if (known != null && known.isEntered()) {
+            begun.onEntered();
+        }
+        growing.putLast(name.at(0), begun);
+        if (growing.size() > MOST_GROWING) {
+            growing.pollFirstEntry();
+        }
+        // A player that has paused or fallen behind needs the line for older segments, and the edge only for its
+        // playlist.
+        Long last = played.get(top(name.track()));
+        boolean isAwaited = last != null && SegmentKey.sequence(last) >= name.segment() - 1;
+        Thread.startVirtualThread(() -> begun.follow(
+                !isAwaited
+                        ? Track.partsOf(lowest)
+                        : hasChoice ? Track.partsOf(advised(name.track(), name.segment())) : fixed));
+        return begun;
+    }
+
+    synchronized @Nullable GrowingSegment followed(PartName name) {
+        return growing.get(name.at(0));
+    }
+
+    /** That of this part's segment, which is followed from now on. */
+    GrowingSegment.Progress progress(PartName name) {
+        GrowingSegment segment = follow(name);
+        return segment == null ? GrowingSegment.Progress.NONE : segment.progress();
+    }
+
+    void onPlayed(int track, int sequence) {
+        askedNs.put(top(track), System.nanoTime());
+        played.merge(
+                top(track),
+                SegmentKey.of(id, track, sequence),
+                (last, now) -> SegmentKey.sequence(last) > sequence ? last : now);
+    }
+
+    /** Whether this segment comes in parts, or is likely to. */
+    boolean covers(int track, int sequence) {
+        TrackParts parts = stated.get(track);
+        Parted one = listed(track, sequence);
+        return parts != null
+                && (sequence >= parts.nextSegment()
+                        || (one != null && parts.nextPart() - one.firstPart() <= RELAYED_PARTS));
+    }
+
+    /** The rung of this ladder whose parts are likely to come in time. Blocks. */
+    int advised(int top, int sequence) {
+        TrackParts parts = stated.get(top);
+        if (parts == null) {
+            return top;
+        }
+        Title title = fetcher.catalog().title(id);
+        if (title != null && isLate(new PartName(top, true, sequence, 0))) {
+            return title.lowest(top);
+        }
+        int each =
+                parts.recent().isEmpty() ? 1 : parts.recent().getLast().parts().size();
+        int first = sequence > parts.nextSegment()
+                ? parts.nextPart() + each * (sequence - parts.nextSegment())
+                : firstNumber(top, sequence);
+        return first < 0 ? top : Track.segmentsOf(outlook.applyAsInt(key(Track.partsOf(top), first)));
+    }
+
+    @Nullable
+    Parted listed(int track, int sequence) {
+        synchronized (listed) {
+            return sequence < 0 ? null : listed.get(SegmentKey.of(id, track, sequence));
+        }
+    }
+
+    /** Whether this segment's parts, or those of the one before, have fallen behind the lowest rung's. */
+    boolean isLate(PartName name) {
+        return Stream.of(name, name.inSegment(name.segment() - 1))
+                .flatMap(one -> Stream.ofNullable(followed(one)))
+                .anyMatch(GrowingSegment::isLate);
+    }
+
+    /** A recent segment, put together from its parts, so that one set of relays serves all players. Null if any is missing. */
+    @Nullable
+    Fetched assemble(int track, int sequence, Patience patience) throws Unavailable, InterruptedException {
+        if (!areStated()) {
+            return null;
+        }
+        onPlayed(track, sequence);
+        Parted parted = listed(track, sequence);
+        if (parted == null || !covers(track, sequence)) {
+            return null;
+        }
+        long[] keys = IntStream.range(0, parted.parts().size())
+                .mapToLong(place -> key(Track.partsOf(track), parted.firstPart() + place))
+                .toArray();
+        ByteArrayOutputStream whole = new ByteArrayOutputStream();
+        Fetched.From from = Fetched.From.CACHE;
+        List<CompletableFuture<Fetched>> begun = new ArrayList<>();
+        for (int place = 0; place < keys.length; place++) {
+            while (begun.size() < Math.min(keys.length, place + GrowingSegment.MOST_AT_ONCE)) {
+                begun.add(request(keys[begun.size()]));
+            }
+            Fetched part = await(keys[place], begun.get(place), patience);
+            if (part == null) {
+                return null;
+            }
+            whole.writeBytes(PartHeader.media(part.content()));
+            from = FileSender.mix(from, part.from());
+        }
+        segments.sentBytes().onJoined(SegmentKey.of(id, track, sequence), keys);
+        return new Fetched(SegmentKey.of(id, track, sequence), whole.toByteArray(), from);
+    }
+
+    /** The number of the newest part that is known of this track, or -1. */
+    int edge(int track, boolean asksShard, Patience patience) throws Unavailable, InterruptedException {
+        long first = key(Track.partsOf(track), 0);
+        if (asksShard) {
+            // No such part can exist, and the shard's refusal tells the home where the edge is.
+            var _ = patience.outlasts(
+                    fetcher.fetch(SegmentKey.whole(first), patience.atMost(PROBE_DEADLINE), false, false));
+        }
+        return Segments.await(fetcher.liveEdge(SegmentKey.rendition(first)));
+    }
+
+    /** Whether no player has lately asked for anything on this track's ladder. */
+    boolean isIdle(int track) {
+        Long lastNs = askedNs.get(top(track));
+        return lastNs == null
+                || System.nanoTime() - lastNs
+                        > 2 * duration(SegmentKey.of(id, track, 0)).toNanos();
+    }
+
+    /** Whether a player is near the edge of this track's ladder. */
+    private boolean isPlayed(int track) {
+        Long last = played.get(top(track));
+        return last != null
+                && stated.containsKey(SegmentKey.track(last))
+                && ahead(SegmentKey.track(last), SegmentKey.sequence(last)) >= -2;
+    }
+
+    /** For each ladder with a player near its edge, the first part of the segment that is growing on that player's rung. */
+    List<PartName> comingUp() {
+        Map<Integer, TrackParts> now = stated;
+        return played.values().stream()
+                .map(SegmentKey::track)
+                .filter(this::isPlayed)
+                .flatMap(track -> Stream.ofNullable(now.get(track))
+                        .map(parts -> new PartName(track, false, parts.nextSegment(), 0)))
+                .toList();
+    }
+
+    private int top(int track) {
+        Title title = fetcher.catalog().title(id);
+        return title == null ? track : title.top(track);
+    }
+
+    private int firstNumber(int track, int sequence) {
+        TrackParts parts = stated.get(track);
+        if (parts != null && parts.nextSegment() == sequence) {
+            return parts.nextPart();
+        }
+        Parted parted = listed(track, sequence);
+        return parted == null ? -1 : parted.firstPart();
+    }
+
+    /** The ladder's lowest rung, if all down to it have lately been cut as this one is. Otherwise the track itself. */
+    private int lowestAlike(int track) {
+        Title title = fetcher.catalog().title(id);
+        TrackParts own = stated.get(track);
+        if (title == null || own == null || own.recent().isEmpty() || !title.hasProvenRungs(track)) {
+            return track;
+        }
+        int sequence = own.recent().getLast().sequence();
+        boolean areAlike = IntStream.rangeClosed(1, title.rungsBelow(track))
+                .allMatch(down -> cuts(title.descend(track, down), sequence).equals(cuts(track, sequence)));
+        return areAlike ? title.lowest(track) : track;
+    }
+
+    private List<Stated> cuts(int track, int sequence) {
+        Parted parted = listed(track, sequence);
+        return parted == null
+                ? List.of()
+                : parted.parts().stream()
+                        .map(part -> new Stated(0, part.durationUs(), part.isIndependent()))
+                        .toList();
+    }
+}

@@ -1,0 +1,112 @@
+package hearthcast.box.gateway;
+
+import hearthcast.client.CutOffException;
+import hearthcast.client.SegmentFetcher;
+import hearthcast.core.catalog.Title;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+
+/**
+ * Holds requests for one edition until a part or an index makes them ready. The next index is sought on a thread of its own,
+ * so that no part waits behind it. Thread-safe; calls block.
+ */
+final class IndexVigil {
+    /** Between two looks at what relays have told this home, which cost nobody else anything. */
+    static final Duration GLANCE = Duration.ofMillis(50);
+
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    private final OpenTitle opened;
+    private final SegmentFetcher fetcher;
+    private final long segmentNs;
+    private final Announced announced = new Announced();
+    private final AtomicBoolean isGlancing = new AtomicBoolean();
+    private volatile long movedNs = System.nanoTime();
+
+    IndexVigil(OpenTitle opened, SegmentFetcher fetcher, long segmentNs) {
+        this.opened = opened;
+        this.fetcher = fetcher;
+        this.segmentNs = segmentNs;
+    }
+
+    Announced announced() {
+        return announced;
+    }
+
+    void onIndex(Contents contents) {
+        movedNs = System.nanoTime();
+        opened.playback().parts().onIndex(contents);
+    }
+
+    /** Whether it is a blocking reload, for which this looks after the index. */
+    boolean holds(Title title, Request request) {
+        Contents known = opened.knownIndex();
+        return known != null
+                && known.parted(title, request.target().path()) != null
+                && LowLatency.mayTakeParts(request)
+                && Directives.of(request.head().uri()).blocks();
+    }
+
+    /** The one at hand, however old, if there is one. */
+    Contents anyIndex(Patience patience) throws Unavailable, InterruptedException {
+        Contents last = opened.lastIndex();
+        return last != null ? last : opened.currentIndex(patience, false);
+    }
+
+    /**
+     * Returns once it is ready, the edition is over, or the time is up, with the index of that moment.
+     *
+     * @param needsIndex whether the next index is due, though this one is not yet a segment old
+     */
+    Contents hold(Patience patience, Duration most, Predicate<Contents> isReady, Predicate<Contents> needsIndex)
+            throws Unavailable, InterruptedException {
+        long untilNs = System.nanoTime() + most.toNanos();
+        News arrivals = opened.playback().parts().news();
+        while (true) {
+            long seen = arrivals.count();
+            Contents known = anyIndex(patience);
+            long leftNs = Math.min(
+                    untilNs - System.nanoTime(),
+                    patience.remaining().minus(PAUSE).toNanos());
+            if (isReady.test(known) || isOver() || leftNs <= 0) {
+                return known;
+            }
+            long lateNs = System.nanoTime() - movedNs - segmentNs;
+            boolean isDue = lateNs >= 0 || needsIndex.test(known);
+            if (isDue) {
+                glance(lateNs);
+            }
+            arrivals.await(seen, Duration.ofNanos(Math.min(leftNs, (isDue ? GLANCE : PAUSE).toNanos())));
+        }
+    }
+
+    boolean isOver() {
+        Contents last = opened.lastIndex();
+        return (last != null && last.index().hasEnded()) || isSuperseded();
+    }
+
+    boolean isSuperseded() {
+        Title title = opened.title();
+        return fetcher.catalog().editionsOf(title.name()).stream().anyMatch(other -> other.id() > title.id());
+    }
+
+    /** The longer a channel has stood still, the less often it is looked at. */
+    private void glance(long lateNs) {
+        if (isGlancing.compareAndSet(false, true)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    var _ = opened.currentIndex(new Patience(), false);
+                } catch (Unavailable | CutOffException | InterruptedException _) {
+                    // The player's next request meets the same.
+                } finally {
+                    long restNs = Math.clamp(lateNs / 8, GLANCE.toNanos() / 2, segmentNs + GLANCE.toNanos());
+                    CompletableFuture.delayedExecutor(restNs, TimeUnit.NANOSECONDS, Runnable::run)
+                            .execute(() -> isGlancing.set(false));
+                }
+            });
+        }
+    }
+}

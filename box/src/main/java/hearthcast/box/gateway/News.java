@@ -1,0 +1,26 @@
+package hearthcast.box.gateway;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** Wakes the requests that are held for an edition's next part or index. Thread-safe. */
+final class News {
+    private long count;
+
+    /** To be read before looking at what is wanted, so that nothing is missed between that and the wait. */
+    synchronized long count() {
+        return count;
+    }
+
+    synchronized void tell() {
+        count++;
+        notifyAll();
+    }
+
+    synchronized void await(long seen, Duration most) throws InterruptedException {
+        long untilNs = System.nanoTime() + most.toNanos();
+        while (count == seen && untilNs - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, untilNs - System.nanoTime());
+        }
+    }
+}

@@ -1,0 +1,336 @@
+package hearthcast.box.gateway;
+
+import hearthcast.box.gateway.GrowingSegment.Arrived;
+import hearthcast.box.gateway.GrowingSegment.Progress;
+import hearthcast.box.gateway.GrowingSegment.Stage;
+import hearthcast.client.Fetched;
+import hearthcast.client.directory.Played;
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackParts.Parted;
+import hearthcast.client.index.TrackParts.Stated;
+import hearthcast.common.io.Crc;
+import hearthcast.core.catalog.PartHeader;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ObjLongConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one part, or a segment as it grows. Each part is verified before it goes out. Where parts fail, the whole segment stands in. */
+final class PartAnswer {
+    private static final Duration ATTEMPT = Duration.ofSeconds(2);
+
+    /**
+     * @param key of the part or segment that it is from
+     * @param isEntry whether a player can begin with it
+     */
+    private record Media(long key, byte[] bytes, Fetched.From from, boolean isEntry, boolean isLast) {}
+
+    private final Title title;
+    private final OpenTitle opened;
+    private final IndexVigil vigil;
+    private final EditionParts parts;
+    private final PartName name;
+    private final boolean isSegment;
+    private final Request request;
+    private final Reply reply;
+    private final Memory memory;
+    private final ObjLongConsumer<GatewayCounter> counters;
+    private final Played played;
+    private final PartPace pace;
+
+    PartAnswer(
+            OpenTitles.Found.Parts found,
+            Request request,
+            Reply reply,
+            Memory memory,
+            ObjLongConsumer<GatewayCounter> counters,
+            Played played) {
+        this.played = played;
+        this.request = request;
+        this.reply = reply;
+        this.memory = memory;
+        this.counters = counters;
+        title = found.title();
+        opened = found.opened();
+        name = found.name();
+        isSegment = found.isSegment();
+        parts = opened.playback().parts();
+        vigil = opened.vigil();
+        pace = new PartPace(title, parts, name);
+    }
+
+    void send() throws IOException, InterruptedException, Unavailable {
+        parts.onPlayed(name.track(), name.segment());
+        if (isSegment && isAbandoned()) {
+            // dash.js and Shaka Player take any failure for a passing one, and stand still while they try again.
+            reply.noContent();
+            return;
+        }
+        try (Memory.Share room = memory.take(
+                SegmentKey.of(title.id(), name.track(), name.segment()),
+                title.tracks().get(name.track()).segmentBytes(),
+                request.patience().left())) {
+            if (!(isSegment ? sendSegment(room) : sendPart(room))) {
+                counters.accept(GatewayCounter.NOT_FOUND, 1);
+                reply.text(HttpResponseStatus.NOT_FOUND, "the channel has no such part, or no longer has it");
+            }
+        }
+    }
+
+    /** Whether the channel has ended or gone on without this segment, as when its encoder died in the middle of it. */
+    private boolean isAbandoned() throws Unavailable, InterruptedException {
+        if (parts.ahead(name.track(), name.segment()) >= 0) {
+            return false;
+        }
+        TitleIndex index = rungs().index();
+        IntSummaryStatistics listed = index.files().values().stream()
+                .flatMap(List::stream)
+                .filter(piece -> piece.edition() == Piece.OWN && piece.track() == name.track())
+                .mapToInt(Piece::sequence)
+                .summaryStatistics();
+        return !index.files().containsKey(request.target().file())
+                && listed.getMin() < name.segment()
+                && (listed.getMax() >= name.segment() || index.hasEnded());
+    }
+
+    private boolean sendPart(Memory.Share room) throws IOException, InterruptedException, Unavailable {
+        Media media = hasLeftRelays() ? null : part(name, request.patience());
+        media = media != null ? media : cutFromWhole(room);
+        if (media == null || (name.isAuto() && !isOnKnownRung(media))) {
+            return false;
+        }
+        byte[] body = name.isAuto() && media.isEntry ? initialized(media, room) : media.bytes;
+        describe(media);
+        reply.start(HttpResponseStatus.OK, body.length);
+        if (request.method().equals(HttpMethod.GET)) {
+            played.add(Played.Count.CACHE, body.length - media.bytes.length);
+            write(body, media);
+        }
+        reply.finish();
+        return true;
+    }
+
+    /** Its segment is then quicker to get, and origins may have forgotten the part. */
+    private boolean hasLeftRelays() {
+        return parts.listed(rung(), name.segment()) != null && !parts.covers(rung(), name.segment());
+    }
+
+    /** If the box has restarted since the player had the segment's beginning, that may have been another rung's. */
+    private boolean isOnKnownRung(Media media) throws Unavailable, InterruptedException {
+        GrowingSegment segment = parts.followed(name);
+        if (segment == null) {
+            return media.isEntry;
+        }
+        if (media.isEntry) {
+            segment.onEntered();
+        }
+        // Shaka Player asks for several parts at once.
+        vigil.hold(request.patience(), ATTEMPT, _ -> segment.isEntered(), _ -> false);
+        return segment.isEntered();
+    }
+
+    /** The one whose bytes are sent. All of a segment has to be on one. */
+    private int rung() {
+        GrowingSegment segment = name.isAuto() ? parts.followed(name) : null;
+        return segment == null || segment.firstTrack() == Track.NONE
+                ? name.track()
+                : Track.segmentsOf(segment.firstTrack());
+    }
+
+    /** If it fails after its first bytes, the connection is dropped before the last chunk, which HTTP reads as an error. */
+    private boolean sendSegment(Memory.Share room) throws IOException, InterruptedException, Unavailable {
+        CRC32C sent = new CRC32C();
+        Patience patience = request.patience();
+        for (int place = 0; ; place++) {
+            Media media = part(name.at(place), patience);
+            if (media == null) {
+                break;
+            }
+            sendChunk(media);
+            sent.update(media.bytes);
+            if (media.isLast) {
+                reply.finish();
+                return true;
+            }
+            patience = new Patience();
+        }
+        Media whole = whole(patience, room);
+        if (whole == null && !reply.isStarted()) {
+            return false;
+        }
+        int at = Math.toIntExact(reply.bodyBytes());
+        if (whole == null || !beginsWith(whole.bytes, at, sent)) {
+            throw new Unavailable("the segment did not go on as it began", 0);
+        }
+        sendChunk(
+                new Media(whole.key, Arrays.copyOfRange(whole.bytes, at, whole.bytes.length), whole.from, false, true));
+        reply.finish();
+        return true;
+    }
+
+    private static boolean beginsWith(byte[] whole, int length, CRC32C sent) {
+        CRC32C beginning = new CRC32C();
+        beginning.update(whole, 0, Math.min(length, whole.length));
+        return length <= whole.length && beginning.getValue() == sent.getValue();
+    }
+
+    private void sendChunk(Media media) throws IOException, InterruptedException {
+        if (!reply.isStarted()) {
+            describe(media);
+            reply.startInChunks();
+        }
+        write(media.bytes, media);
+    }
+
+    /** Waits until it is published. Null if it never will be, or cannot be had as a part. */
+    private @Nullable Media part(PartName wanted, Patience patience) throws Unavailable, InterruptedException {
+        vigil.hold(patience, Patience.LONGEST_SILENCE, _ -> isSettled(wanted), _ -> false);
+        GrowingSegment segment = parts.followed(wanted);
+        List<Arrived> arrived = segment == null ? List.of() : segment.progress().parts();
+        if (wanted.place() < arrived.size()) {
+            Arrived known = arrived.get(wanted.place());
+            long key = SegmentKey.onTrack(known.key(), Track.partsOf(rung()));
+            Media media = fetch(key, wanted, patience);
+            return media != null && key == known.key()
+                    ? new Media(key, media.bytes, FileSender.mix(media.from, known.from()), media.isEntry, media.isLast)
+                    : media;
+        }
+        Parted listed = parts.listed(rung(), wanted.segment());
+        if (listed != null && wanted.place() < listed.parts().size()) {
+            long key = parts.key(Track.partsOf(rung()), listed.firstPart() + wanted.place());
+            return fetch(key, wanted, patience);
+        }
+        if (!isSettled(wanted) && !vigil.isOver()) {
+            throw Patience.exhausted();
+        }
+        return null;
+    }
+
+    /** Whether waiting could tell no more about it. After a restart, the index may be older than the player's playlist. */
+    private boolean isSettled(PartName wanted) {
+        int ahead = parts.ahead(wanted.track(), wanted.segment());
+        GrowingSegment segment = ahead == 0 || wanted.isAuto() ? parts.follow(wanted) : null;
+        if (segment == null) {
+            return ahead < 0 || ahead > 2;
+        }
+        Progress progress = segment.progress();
+        return wanted.place() < progress.parts().size() || progress.stage() != Stage.GROWING;
+    }
+
+    private @Nullable Media fetch(long key, PartName wanted, Patience patience)
+            throws Unavailable, InterruptedException {
+        Fetched part = parts.fetch(key, patience);
+        opened.playback().requireOwnEdition();
+        PartHeader header = part == null ? null : PartHeader.of(part.content());
+        if (part == null
+                || header == null
+                || header.segment() != wanted.segment()
+                || header.place() != wanted.place()
+                || part.content().length == PartHeader.BYTES) {
+            return null;
+        }
+        return new Media(
+                key,
+                PartHeader.media(part.content()),
+                part.from(),
+                header.place() == 0 || header.isIndependent(),
+                header.role() == PartHeader.Role.LAST);
+    }
+
+    private @Nullable Media cutFromWhole(Memory.Share room) throws Unavailable, InterruptedException {
+        awaitListing(request.patience());
+        Parted listed = parts.listed(rung(), name.segment());
+        GrowingSegment followed = parts.followed(name);
+        List<Arrived> arrived =
+                followed == null ? List.of() : followed.progress().parts();
+        // An index does not state the parts of a segment in the middle of which another publisher took over.
+        List<Stated> cuts = listed != null
+                ? listed.parts()
+                : arrived.stream()
+                        .map(part -> new Stated(
+                                part.bytes(),
+                                part.header().durationUs(),
+                                part.header().isIndependent()))
+                        .toList();
+        Media whole = name.place() >= cuts.size() ? null : whole(request.patience(), room);
+        int from = cuts.stream().limit(name.place()).mapToInt(Stated::bytes).sum();
+        if (whole == null || from + cuts.get(name.place()).bytes() > whole.bytes.length) {
+            return null;
+        }
+        Stated cut = cuts.get(name.place());
+        byte[] bytes = Arrays.copyOfRange(whole.bytes, from, from + cut.bytes());
+        return listed != null || Crc.of(bytes) == arrived.get(name.place()).checksum()
+                ? new Media(whole.key, bytes, whole.from, from == 0 || cut.isIndependent(), false)
+                : null;
+    }
+
+    /** Null if the index has passed the segment by. */
+    private @Nullable Media whole(Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
+        awaitListing(patience);
+        Rungs rungs = rungs();
+        String file =
+                isSegment ? request.target().file() : rungs.nameOf(SegmentKey.of(title.id(), rung(), name.segment()));
+        List<Piece> pieces = file == null ? null : rungs.index().files().get(file);
+        if (pieces == null || pieces.size() != 1) {
+            return null;
+        }
+        Fetched whole = opened.playback().fetchWhole(pieces.getFirst(), patience, room);
+        return new Media(whole.segment(), whole.content(), whole.from(), true, true);
+    }
+
+    private void awaitListing(Patience patience) throws Unavailable, InterruptedException {
+        vigil.hold(patience, Patience.LONGEST_SILENCE, _ -> parts.ahead(name.track(), name.segment()) != 0, _ -> true);
+        if (parts.ahead(name.track(), name.segment()) == 0 && !vigil.isOver()) {
+            throw Patience.exhausted();
+        }
+    }
+
+    /** An automatic stream's rung may change wherever a player can begin. Browsers drop what follows an initialisation anywhere else. */
+    private byte[] initialized(Media media, Memory.Share room) throws Unavailable, InterruptedException {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        Rungs rungs = rungs();
+        long segment = SegmentKey.of(title.id(), rung(), name.segment());
+        String file = rungs.nameOf(segment);
+        file = file != null ? file : rungs.nameOf(SegmentKey.withSequence(segment, name.segment() - 1));
+        List<Piece> pieces = file == null ? null : rungs.initialization(rung(), file);
+        if (pieces == null) {
+            throw new Unavailable("the index does not list the part's initialisation", 0);
+        }
+        for (Piece piece : pieces) {
+            body.writeBytes(opened.playback().initialization(piece, request, room));
+        }
+        body.writeBytes(media.bytes);
+        return body.toByteArray();
+    }
+
+    private Rungs rungs() throws Unavailable, InterruptedException {
+        return new Rungs(title, vigil.anyIndex(request.patience()).index());
+    }
+
+    private void describe(Media media) {
+        counters.accept(GatewayCounter.valueOf("FROM_" + media.from), 1);
+        counters.accept(GatewayCounter.STEERED_DOWN, pace.isShort() ? 1 : 0);
+        pace.advise(reply);
+        reply.headers()
+                .set("Content-Type", ContentTypes.of(request.target().path()))
+                .set(Gateway.SOURCE_HEADER, media.from.name().toLowerCase(Locale.ROOT));
+    }
+
+    private void write(byte[] body, Media media) throws IOException, InterruptedException {
+        parts.onSent(media.key, media.bytes.length, played);
+        counters.accept(GatewayCounter.BYTES_SENT, body.length);
+        pace.write(body, reply);
+    }
+}

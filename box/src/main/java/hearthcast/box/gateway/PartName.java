@@ -1,0 +1,42 @@
+package hearthcast.box.gateway;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part's file name, which the gateway makes up: the index has none for parts that are newer than itself.
+ *
+ * @param track that of its segment
+ * @param isAuto whether it is an {@linkplain AutoStreams automatic stream's}, whose top rung is {@code track}
+ */
+record PartName(int track, boolean isAuto, int segment, int place) {
+    private static final String OWN = "hearthcast-part-";
+    private static final String CHOSEN = Target.AUTO + "part-";
+    private static final Pattern NAME =
+            Pattern.compile("(" + OWN + "|" + CHOSEN + ")([0-9]{1,3})-([0-9]{1,9})-([0-9]{1,4})(?:\\.\\w+)?");
+
+    static @Nullable PartName parse(String path) {
+        Matcher name = NAME.matcher(path.substring(path.lastIndexOf('/') + 1));
+        return name.matches()
+                ? new PartName(
+                        Integer.parseInt(name.group(2)),
+                        name.group(1).equals(CHOSEN),
+                        Integer.parseInt(name.group(3)),
+                        Integer.parseInt(name.group(4)))
+                : null;
+    }
+
+    PartName at(int otherPlace) {
+        return new PartName(track, isAuto, segment, otherPlace);
+    }
+
+    PartName inSegment(int other) {
+        return new PartName(track, isAuto, other, 0);
+    }
+
+    /** @param extension with its dot. Players tell a file's type by it. */
+    String uri(String extension) {
+        return (isAuto ? CHOSEN : OWN) + track + "-" + segment + "-" + place + extension;
+    }
+}

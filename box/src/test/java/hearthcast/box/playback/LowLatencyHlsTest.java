@@ -1,0 +1,212 @@
+package hearthcast.box.playback;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.box.gateway.GatewayCounter;
+import hearthcast.client.directory.Played.Count;
+import hearthcast.core.catalog.PartHeader.Role;
+import hearthcast.core.catalog.SegmentKey;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a player of low-latency HLS gets. */
+class LowLatencyHlsTest extends PartedStage {
+    @BeforeEach
+    void play() throws Exception {
+        goOnAir("top.m3u8");
+        home.text("tv/hearthcast-part-2-2-0.m4s");
+    }
+
+    @Test
+    void aPlaylistListsThePartsThatTheIndexStatesAndThoseThatAreNewer() throws Exception {
+        part(3, 0, HIGH);
+
+        assertThat(home.text("tv/900.m3u8?t=1"))
+                .containsSubsequence(
+                        "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=2.251\n#EXT-X-PART-INF:PART-TARGET=0.667\n",
+                        "900-1.m4s",
+                        "#EXT-X-PART:DURATION=0.667,URI=\"hearthcast-part-2-2-0.m4s?t=1\",INDEPENDENT=YES\n",
+                        "hearthcast-part-2-2-2.m4s?t=1\"\n#EXTINF",
+                        "900-2.m4s",
+                        "#EXT-X-PART:DURATION=0.667,URI=\"hearthcast-part-2-3-0.m4s?t=1\",INDEPENDENT=YES\n",
+                        "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"hearthcast-part-2-3-1.m4s?t=1\"\n")
+                .endsWith("#EXT-X-RENDITION-REPORT:URI=\"300.m3u8?t=1\",LAST-MSN=3,LAST-PART=0\n");
+        assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+    }
+
+    @Test
+    void aBlockingReloadAndAHintAreHeldUntilTheirPart() throws Exception {
+        part(3, 0, HIGH);
+        var reload = heldFor(partKey(3, 1, HIGH), () -> home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=1"));
+        var hinted = heldFor(partKey(3, 1, HIGH), () -> home.text("tv/hearthcast-part-2-3-1.m4s"));
+        assertThat(reload).isNotDone();
+        part(3, 1, HIGH);
+
+        assertThat(reload.get()).contains("0.667,URI=\"hearthcast-part-2-3-1.m4s\"");
+        assertThat(hinted.get()).isEqualTo("900 ");
+    }
+
+    @Test
+    void aPlaceBeyondASegmentsLastMeansTheNextOnesFirst() throws Exception {
+        var reload = heldFor(partKey(3, 0, HIGH), () -> home.text("tv/900.m3u8?_HLS_msn=2&_HLS_part=3"));
+        part(3, 0, HIGH);
+
+        assertThat(reload.get()).contains("0.667,URI=\"hearthcast-part-2-3-0.m4s\"");
+    }
+
+    @Test
+    void aSegmentWithoutPartsIsListedWhole() throws Exception {
+        var reload = heldFor(partKey(3, 0, HIGH), () -> home.text("tv/900.m3u8?_HLS_msn=3"));
+        part(3, 0, HIGH, Role.BROKEN, "");
+        list(3);
+
+        assertThat(reload.get()).contains("900-3.m4s");
+        assertThat(home.text("tv/900-3.m4s")).isEqualTo("a 900 3");
+    }
+
+    @Test
+    void aPlaylistThatHasLeaptAheadOverlapsThePlayersLast() throws Exception {
+        for (int segment = 3; segment <= 6; segment++) {
+            list(segment);
+        }
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=1"))
+                .containsSubsequence("part-2-1-0", "900-3.m4s", "900-6.m4s");
+        assertThat(home.text("tv/hearthcast-part-2-1-1.m4s")).isEqualTo("900 ");
+    }
+
+    @Test
+    void aPartThatWasListedIsServedForAsLongAsItsSegmentThoughTheOriginsHaveForgottenIt() throws Exception {
+        assertThat(home.text("tv/900.m3u8")).contains("hearthcast-part-2-2-1.m4s");
+        home.stored.remove(partKey(2, 1, HIGH));
+        for (int segment = 3; segment < 20; segment++) {
+            list(segment);
+        }
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=19")).contains("900-19.m4s").doesNotContain("part-2-2-");
+
+        assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+    }
+
+    @Test
+    void partsCountAsPlayedBytesByWhereTheyCameFromEvenInAWholeSegment() throws Exception {
+        long before = home.played.counts().getOrDefault(Count.PEER, 0L);
+        home.isCentral = key -> key == partKey(2, 2, HIGH);
+
+        home.text("tv/hearthcast-part-2-2-1.m4s");
+        home.text("tv/hearthcast-part-2-2-2.m4s");
+        home.text("tv/900-1.m4s");
+
+        assertThat(home.played.counts().getOrDefault(Count.PEER, 0L) - before).isEqualTo("900 a 900 1".length());
+        assertThat(home.played.counts().getOrDefault(Count.CENTRAL, 0L)).isOne();
+        assertThat(home.played.counts().getOrDefault(Count.CACHE, 0L)).isZero();
+    }
+
+    @Test
+    void directivesThatCannotBeMetAreRefusedAtOnce() throws Exception {
+        for (String query : "_HLS_part=0 _HLS_msn=x _HLS_msn=-1 _HLS_msn=5 _HLS_msn=3&_HLS_part=9".split(" ", -1)) {
+            assertThat(home.get("tv/900.m3u8?" + query).statusCode()).as(query).isEqualTo(400);
+        }
+        assertThat(home.get("tv/hearthcast-part-2-99-0.m4s").statusCode()).isEqualTo(404);
+        assertThat(home.get("tv/hearthcast-part-2-2-3.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void aReloadOfAChannelThatStandsStillEndsInTheOldPlaylist() throws Exception {
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0")).contains("900-2.m4s", "CAN-BLOCK-RELOAD");
+    }
+
+    @Test
+    void aPlainReloadOfAChannelThatStandsStillLeavesOutTheOpenSegment() throws Exception {
+        part(3, 0, HIGH);
+        String blocking = "tv/900.m3u8?_HLS_msn=3&_HLS_part=0";
+        assertThat(home.text(blocking)).contains("part-2-3-0");
+        Thread.sleep(2_000);
+
+        assertThat(home.text("tv/900.m3u8")).contains("part-2-2-2").doesNotContain("part-2-3-");
+        assertThat(home.text(blocking)).contains("part-2-3-0");
+    }
+
+    @Test
+    void theEndReleasesWhatIsHeld() throws Exception {
+        var reload = heldFor(partKey(3, 0, HIGH), () -> home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0"));
+        var hinted = heldFor(partKey(3, 0, HIGH), () -> home.get("tv/hearthcast-part-2-3-0.m4s"));
+        end();
+
+        assertThat(reload.get()).endsWith("#EXT-X-ENDLIST\n").doesNotContain("PRELOAD-HINT");
+        assertThat(hinted.get().statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void otherPlayersGetWholeSegmentsThatAreMadeOfParts() throws Exception {
+        assertThat(home.get("tv/900.m3u8", "User-Agent", "VLC/3.0").body())
+                .asString(UTF_8)
+                .contains("900-2.m4s")
+                .doesNotContain("PART");
+        assertThat(home.text("tv/900-2.m4s")).isEqualTo("a 900 2");
+        assertThat(home.asked).noneMatch(key -> SegmentKey.track(key) == TOP_TRACK);
+    }
+
+    @Test
+    void theWholeSegmentStandsInForAPartThatIsLostOrDiffers() throws Exception {
+        home.stored.remove(partKey(2, 1, HIGH));
+        part(1, 1, HIGH, Role.INNER, "999 ");
+
+        assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+        assertThat(home.text("tv/900-2.m4s")).isEqualTo("a 900 2");
+        assertThat(home.text("tv/900-1.m4s")).isEqualTo("a 900 1");
+    }
+
+    @Test
+    void aLateRungIsListedByTheLowestButNeverGivenItsBytes() throws Exception {
+        part(3, 0, HIGH, LOW);
+        part(3, 1, LOW);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=1")).contains("0.667,URI=\"hearthcast-part-2-3-1.m4s\"");
+
+        var late = heldFor(partKey(3, 2, LOW), () -> home.text("tv/hearthcast-part-2-3-1.m4s"));
+        list(3);
+        assertThat(late.get()).isEqualTo("900 ");
+    }
+
+    @Test
+    void anAutomaticStreamKeepsToTheRungThatASegmentBeganOn() throws Exception {
+        part(3, 0, LOW);
+        assertThat(home.text("tv/hearthcast-auto-900.m3u8?_HLS_msn=3&_HLS_part=0"))
+                .contains(
+                        "900-init.mp4?hearthcast-auto", "hearthcast-auto-900-2.m4s", "hearthcast-auto-part-2-3-0.m4s");
+        part(3, 0, HIGH);
+        part(3, 1, HIGH, LOW);
+
+        assertThat(home.text("tv/hearthcast-auto-part-2-3-0.m4s")).isEqualTo("init aa ");
+        assertThat(home.text("tv/hearthcast-auto-part-2-3-1.m4s")).isEqualTo("300 ");
+
+        home.restartGateway();
+        assertThat(home.get("tv/hearthcast-auto-part-2-3-1.m4s").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void aPlayerThatIsFarBehindHasOnlyTheLowestRungFollowedForItsPlaylist() throws Exception {
+        home.restartGateway();
+        home.text("tv/900-1.m4s");
+        part(3, 0, HIGH, LOW);
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0")).contains("0.667,URI=\"hearthcast-part-2-3-0.m4s\"");
+        assertThat(home.asked).doesNotContain(partKey(3, 0, HIGH));
+
+        assertThat(home.text("tv/hearthcast-part-2-3-0.m4s")).isEqualTo("a ");
+        assertThat(home.count(GatewayCounter.STEERED_DOWN)).isZero();
+    }
+
+    @Test
+    void onlyAShortageSteersAPlayerDown() throws Exception {
+        String part = "tv/hearthcast-part-2-2-0.m4s";
+        assertThat(home.get(part).headers().firstValue("CMSD-Dynamic").orElseThrow())
+                .doesNotContain("mb=");
+        assertThat(home.count(GatewayCounter.STEERED_DOWN)).isZero();
+
+        home.rungsDown = 1;
+        assertThat(home.get(part).headers().firstValue("CMSD-Dynamic").orElseThrow())
+                .contains("mb=");
+        assertThat(home.count(GatewayCounter.STEERED_DOWN)).isOne();
+    }
+}
