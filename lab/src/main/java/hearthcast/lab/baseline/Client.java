@@ -1,6 +1,7 @@
 package hearthcast.lab.baseline;
 
 import hearthcast.protocol.Env;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.Witness;
 import hearthcast.protocol.transfer.Transport;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class Client {
     private final Env env;
     private final List<Swarm> swarms = new ArrayList<>();
     private final List<SwarmDownload> downloads = new ArrayList<>();
+    private long originTurn;
     private long sampledUs;
     private long bytesSinceSample;
     private double peakBytesPerS;
@@ -44,11 +46,23 @@ public final class Client {
         this.around = around;
         this.env = around.env();
         this.id = id;
+        originTurn = Scatter.mix(id);
         this.ipv6 = around.ownAddress(true);
         this.transport = transport;
         this.witness = witness;
         this.uplinkBytesPerS = uplinkBytesPerS;
         this.copies = uplinkBytesPerS > 0;
+    }
+
+    /** It keeps to one until that fails it. */
+    long origin() {
+        List<Long> origins = around.origins();
+        return origins.get(Math.floorMod(originTurn, origins.size()));
+    }
+
+    /** This origin was full, silent or too slow. */
+    void turnFrom(long origin) {
+        originTurn += origin == origin() ? 1 : 0;
     }
 
     Swarm join(long key) {

@@ -22,8 +22,8 @@ public record Surroundings(Env env, Directory directory, Tactics tactics, Counte
         return regions().get(number);
     }
 
-    long origin() {
-        return directory.topology().origins().getFirst();
+    List<Long> origins() {
+        return directory.topology().origins();
     }
 
     boolean knows(long segment) {

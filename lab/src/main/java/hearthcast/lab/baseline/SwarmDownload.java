@@ -233,6 +233,7 @@ final class SwarmDownload {
     private final class Range implements Transfer.Listener {
         private final @Nullable SwarmLink link;
         private final Transfer transfer;
+        private final long address;
         private final int first;
         private final long dialledUs = env.nowUs();
         private int end;
@@ -248,7 +249,7 @@ final class SwarmDownload {
             if (link != null) {
                 link.inUse = true;
             }
-            long address = link == null ? around.origin() : link.address;
+            address = link == null ? client.origin() : link.address;
             transfer =
                     assembly.fetch(address, new SwarmNeed(need, dueUs - dialledUs).ticket(segment), first, end, this);
         }
@@ -273,7 +274,14 @@ final class SwarmDownload {
                 if (link != null) {
                     fail(link, BaselineCounter.PEER_SILENT, FAILED_REST_US / (bytes > 0 ? 8 : 2));
                     swarm.onSilent(link);
+                } else {
+                    client.turnFrom(address);
                 }
+                return false;
+            }
+            if (link == null && !lineFull && lagsBehindOtherOrigins(nowUs)) {
+                close();
+                client.turnFrom(address);
                 return false;
             }
             if (link == null || bytesPerS == 0 || (lineFull && keepsUp(nowUs))) {
@@ -299,6 +307,15 @@ final class SwarmDownload {
             return true;
         }
 
+        /** Whether it has had as long as an origin may queue, is slower than the rung plays, and another origin could be asked. */
+        private boolean lagsBehindOtherOrigins(long nowUs) {
+            double tookUs = (double) (nowUs - dialledUs);
+            return around.origins().size() > 1
+                    && tookUs > tactics.silenceUs() + PlainOrigin.LONGEST_QUEUE * tactics.originQueueUs()
+                    && bytesPerS < around.bytesPerS(segment)
+                    && bytes * 1e6 < around.bytesPerS(segment) * tookUs;
+        }
+
         /** On a full line a source is not blamed for its speed, unless that is far below its share. */
         private boolean keepsUp(long nowUs) {
             return bytesPerS > client.lineBytesPerS(around.top(segment)) / (2 * tactics.sources())
@@ -312,6 +329,7 @@ final class SwarmDownload {
                 coveredUs = env.nowUs();
             } else if (link == null) {
                 turnedAway = true;
+                client.turnFrom(address);
                 centralRestsUntilUs = env.nowUs() + restUs();
             } else if (how == Transfer.End.CORRUPT) {
                 fail(link, BaselineCounter.PEER_FAILED, CORRUPT_REST_US);

@@ -7,14 +7,13 @@ import hearthcast.lab.record.Recorder;
 import hearthcast.lab.scenario.Event;
 import hearthcast.lab.scenario.Event.Disk;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One kill, pause or partition, as far as it concerns this host. It runs on a thread of its own. */
+/** One event that hits servers, as far as it concerns this host. It runs on a thread of its own. */
 final class ServerFault {
     private static final Logger LOG = LoggerFactory.getLogger(ServerFault.class);
     /** Every host asks who leads this much before the fault, so that none sees the successor. */
@@ -49,6 +48,10 @@ final class ServerFault {
         if (here.isEmpty() && !(event instanceof Event.Partition)) {
             return;
         }
+        if (event instanceof Event.BadLink || event instanceof Event.ThinLine) {
+            record(recorder -> recorder.notApplied("event " + number + ": only the simulator spoils a server's line"));
+            return;
+        }
         if (event instanceof Event.Kill kill && kill.disk() == Disk.OLD) {
             scene.board().sleepUntil(event.atUs() - Disk.OLD_BY_US);
             here.forEach(one -> Folders.copy(one.data(), oldDisk(one)));
@@ -61,10 +64,16 @@ final class ServerFault {
         }
         scene.board().sleepUntil(event.atUs());
         long fromUs = scene.board().nowUs();
-        List<Runnable> cures = new ArrayList<>();
-        victims.forEach(victim -> cures.add(inflict(victim)));
-        scene.board().sleepUntil(untilUs);
-        cures.forEach(Runnable::run);
+        here.stream()
+                .map(Supervised::server)
+                .filter(victims::contains)
+                .forEach(victim -> LOG.info("{} s: {} {}", fromUs / 1_000_000, verb(), victim.name()));
+        for (Event.Spell spell : event.spells(untilUs)) {
+            scene.board().sleepUntil(spell.fromUs());
+            List<Runnable> cures = victims.stream().map(this::inflict).toList();
+            scene.board().sleepUntil(spell.untilUs());
+            cures.forEach(Runnable::run);
+        }
         here.forEach(one -> Folders.delete(oldDisk(one)));
         for (Supervised one : here) {
             if (victims.contains(one.server())) {
@@ -102,12 +111,10 @@ final class ServerFault {
     /** Returns the cure. */
     private Runnable inflict(Server victim) {
         Optional<Supervised> process = scene.servers().find(victim);
-        if (process.isPresent()) {
-            LOG.info("{} s: {} {}", scene.board().nowUs() / 1_000_000, verb(), victim.name());
-        }
         return switch (event) {
             case Event.Partition partition -> scene.board().cut(victim, partition.from());
-            case Event.Pause _ -> {
+            case Event.BadLink _, Event.ThinLine _ -> throw new IllegalStateException("not applied: " + event);
+            case Event.Pause _, Event.Stutter _ -> {
                 process.ifPresent(Supervised::pause);
                 yield () -> process.ifPresent(Supervised::undoPause);
             }
@@ -121,7 +128,8 @@ final class ServerFault {
     private String verb() {
         return switch (event) {
             case Event.Partition _ -> "cutting off";
-            case Event.Pause _ -> "pausing";
+            case Event.Pause _, Event.Stutter _ -> "pausing";
+            case Event.BadLink _, Event.ThinLine _ -> "slowing";
             case Event.Kill _ -> "killing";
         };
     }

@@ -1,6 +1,8 @@
 package hearthcast.lab.scenario;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** One {@code [[event]]}. Regions and classes are numbered by their place in the file. */
 public sealed interface Event {
@@ -35,7 +37,14 @@ public sealed interface Event {
 
         /** How long the fault lasts, or {@link #NEVER}. */
         long forUs();
+
+        /** When it is in force, if it ends then. */
+        default List<Spell> spells(long untilUs) {
+            return List.of(new Spell(atUs(), untilUs));
+        }
     }
+
+    record Spell(long fromUs, long untilUs) {}
 
     /** {@code boxClass} may be {@link #ANY} and {@code backAfterUs} may be {@link #NEVER}. */
     record BoxesOffline(long atUs, int region, double share, long overUs, int boxClass, long backAfterUs, double habit)
@@ -63,6 +72,23 @@ public sealed interface Event {
 
     record Partition(long atUs, Target target, long forUs, Set<Side> from) implements OnServers {}
 
+    /** The server runs, but what passes between it and these sides is late or lost. */
+    record BadLink(long atUs, Target target, long forUs, Set<Side> from, Direction direction, int delayUs, double loss)
+            implements OnServers {}
+
+    /** An origin's connections share so thin a line. */
+    record ThinLine(long atUs, Target target, long forUs, long bytesPerS) implements OnServers {}
+
+    /** The process is frozen for this share of the time, in spells. */
+    record Stutter(long atUs, Target target, long forUs, double share, long spellUs) implements OnServers {
+        @Override
+        public List<Spell> spells(long untilUs) {
+            return LongStream.iterate(atUs, fromUs -> fromUs < untilUs, fromUs -> fromUs + (long) (spellUs / share))
+                    .mapToObj(fromUs -> new Spell(fromUs, Math.min(untilUs, fromUs + spellUs)))
+                    .toList();
+        }
+    }
+
     /**
      * Which processes an event hits.
      *
@@ -89,6 +115,13 @@ public sealed interface Event {
 
         /** How far back an {@link #OLD} disk goes from the moment of the kill. */
         public static final long OLD_BY_US = 20_000_000;
+    }
+
+    /** As the server sees it. */
+    enum Direction {
+        BOTH,
+        IN,
+        OUT
     }
 
     enum Side {

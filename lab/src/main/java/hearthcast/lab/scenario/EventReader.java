@@ -12,7 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 
 /** Reads {@code [[event]]} tables against the regions, classes and titles that they may name. */
-record EventReader(Library library, List<Area> regions, List<BoxClass> classes) {
+record EventReader(Library library, List<Area> regions, List<BoxClass> classes, int origins) {
     private enum Kind {
         BOXES_OFFLINE("region share over_s class back_after_s habit"),
         BOXES_SLOW("region share uplink_share for_s"),
@@ -21,7 +21,10 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes) 
         TITLE_SURGE("rank joins over_s region"),
         KILL("role index region back_after_s disk"),
         PAUSE("role index region for_s"),
-        PARTITION("role index region from for_s");
+        PARTITION("role index region from for_s"),
+        BAD_LINK("role index region from for_s direction delay_ms loss"),
+        THIN_LINE("role index for_s mbps"),
+        STUTTER("role index region for_s share spell_s");
 
         private final String keys;
 
@@ -83,7 +86,35 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes) 
             case PARTITION ->
                 new Event.Partition(
                         atUs, target(table), table.seconds("for_s"), EnumSet.copyOf(table.choices("from", Side.class)));
+            case BAD_LINK -> badLink(table, atUs);
+            case THIN_LINE -> {
+                if (table.choice("role", Role.class) != Role.ORIGIN) {
+                    throw table.mustBe("role", "\"origin\"");
+                }
+                yield new Event.ThinLine(atUs, target(table), table.seconds("for_s"), table.mbps("mbps", 0.001));
+            }
+            case STUTTER ->
+                new Event.Stutter(
+                        atUs,
+                        target(table),
+                        table.seconds("for_s"),
+                        table.number("share", 0.01, 0.99),
+                        table.seconds("spell_s", 0.01, 60));
         };
+    }
+
+    private Event badLink(Table table, long atUs) {
+        if (!table.has("delay_ms") && !table.has("loss")) {
+            throw table.problem("kind", "needs delay_ms or loss");
+        }
+        return new Event.BadLink(
+                atUs,
+                target(table),
+                table.seconds("for_s"),
+                table.has("from") ? EnumSet.copyOf(table.choices("from", Side.class)) : EnumSet.allOf(Side.class),
+                table.has("direction") ? table.choice("direction", Event.Direction.class) : Event.Direction.BOTH,
+                ScenarioReader.delayUs(table, "delay_ms"),
+                table.shareOrZero("loss"));
     }
 
     private int region(Table table) {
@@ -112,7 +143,7 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes) 
         int processes = switch (role) {
             case SCHEDULER -> regions.get(region).schedulers();
             case LEDGER, CONTROL -> Scenario.REPLICAS;
-            case ORIGIN -> 1;
+            case ORIGIN -> origins;
         };
         return new Target(role, region, table.whole("index", 0, processes - 1));
     }

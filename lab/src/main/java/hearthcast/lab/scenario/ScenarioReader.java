@@ -22,6 +22,7 @@ final class ScenarioReader {
     static final int MOST_HOMES = 500_000_000;
 
     private static final int MOST_REGIONS = 256;
+    private static final int MOST_ORIGINS = 32;
     private static final int MOST_SCHEDULERS = 256;
     private static final int MOST_SEGMENT_BYTES = 1 << 30;
     private static final double LONGEST_RUN_S = 7 * 86_400;
@@ -48,7 +49,9 @@ final class ScenarioReader {
         Library library = library(root.table("catalog"));
         List<Area> regions = regions(root);
         List<BoxClass> classes = classes(root);
-        EventReader eventReader = new EventReader(library, regions, classes);
+        Table central = root.table("central").allowing("cap_mbps origins write_ms");
+        int origins = central.has("origins") ? central.whole("origins", 1, MOST_ORIGINS) : 1;
+        EventReader eventReader = new EventReader(library, regions, classes, origins);
         List<Event> events =
                 root.tables("event").stream().map(eventReader::read).toList();
         long homes = regions.stream()
@@ -65,8 +68,9 @@ final class ScenarioReader {
                 root.whole("seed"),
                 durationUs,
                 warmupUs,
-                root.table("central").allowing("cap_mbps write_ms").mbps("cap_mbps", 0),
-                delayUs(root.table("central"), "write_ms"),
+                central.mbps("cap_mbps", 0),
+                origins,
+                delayUs(central, "write_ms"),
                 library,
                 audience(root.table("viewers")),
                 network(root.table("network")),
@@ -163,7 +167,7 @@ final class ScenarioReader {
                 network.shareOrZero("ipv6_share"));
     }
 
-    private static int delayUs(Table table, String key) {
+    static int delayUs(Table table, String key) {
         return (int) Math.round(table.number(key, 0, 60_000, 0) * 1e3);
     }
 

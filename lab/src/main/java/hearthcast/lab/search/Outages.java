@@ -13,7 +13,8 @@ record Outages(Scenario scenario) {
     }
 
     boolean hasNoOrigin(long fromUs, long untilUs) {
-        return isOut(Event.Role.ORIGIN, Event.ANY, 0, fromUs, untilUs);
+        return IntStream.range(0, scenario.origins())
+                .allMatch(index -> isOut(Event.Role.ORIGIN, Event.ANY, index, fromUs, untilUs));
     }
 
     private boolean isOut(Event.Role role, int region, int index, long fromUs, long untilUs) {
@@ -29,9 +30,13 @@ record Outages(Scenario scenario) {
 
     /** An origin that either boxes or viewers can reach can still get a segment out. */
     private static boolean stopsService(Event.OnServers fault) {
-        return !(fault instanceof Event.Partition cut)
-                || (cut.from().contains(Event.Side.VIEWERS)
+        return switch (fault) {
+            case Event.Kill _, Event.Pause _ -> true;
+            case Event.Partition cut ->
+                cut.from().contains(Event.Side.VIEWERS)
                         && (cut.target().role() == Event.Role.SCHEDULER
-                                || cut.from().contains(Event.Side.BOXES)));
+                                || cut.from().contains(Event.Side.BOXES));
+            case Event.BadLink _, Event.ThinLine _, Event.Stutter _ -> false;
+        };
     }
 }

@@ -7,7 +7,9 @@ import hearthcast.lab.sim.net.Lane;
 import hearthcast.lab.sim.net.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Three replicas modelled as a log with a commit delay and outages. It never loses a committed entry, whatever happens
@@ -26,12 +28,14 @@ final class Quorum {
     private final Studio studio;
     private final Lane lane;
     private final List<SimServer> members = new ArrayList<>();
+    private final SplittableRandom random;
     private int leader;
     private long ledUs = Studio.BOOT_US;
 
     /** The members are named {@code role-0} and so on; the program gets a member's index in place of its place. */
     Quorum(Studio studio, String role, SimServer.Program program) {
         this.studio = studio;
+        random = new SplittableRandom(studio.world.scenario().seed());
         lane = studio.lane(studio.layout.centralLane());
         for (int index = 0; index < Scenario.REPLICAS; index++) {
             int member = index;
@@ -73,12 +77,24 @@ final class Quorum {
                     return;
                 }
                 // Once sent to the followers an entry commits, even if its leader dies before it can say so.
-                lane.after(commitUs, () -> {
+                lane.after(commitUs + drawLateUs(member), () -> {
                     byte[] result = apply.apply(entry);
                     process.call(leader() == member ? () -> completion.onCommitted(result) : completion::onFailed);
                 });
             }
         };
+    }
+
+    /** What bad links add to the quickest follower's answer. */
+    private long drawLateUs(int member) {
+        Machine own = members.get(member).machine();
+        return IntStream.range(0, members.size())
+                .filter(other -> follows(other, member))
+                .mapToObj(other -> members.get(other).machine())
+                .mapToLong(other ->
+                        studio.network.drawLateUs(own, other, random) + studio.network.drawLateUs(other, own, random))
+                .min()
+                .orElse(0);
     }
 
     private void elect() {
@@ -94,15 +110,19 @@ final class Quorum {
 
     private boolean hasMajority(int member) {
         for (int other = 0; other < members.size(); other++) {
-            if (other != member
-                    && votes(member)
-                    && votes(other)
-                    && studio.network.connects(
-                            members.get(member).machine(), members.get(other).machine())) {
+            if (follows(other, member)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean follows(int other, int member) {
+        return other != member
+                && votes(member)
+                && votes(other)
+                && studio.network.connects(
+                        members.get(member).machine(), members.get(other).machine());
     }
 
     private boolean votes(int member) {

@@ -31,6 +31,11 @@ final class RandomScenario {
 
     static final long DURATION_US = RECOVERED_US + 20_000_000;
 
+    /** From here on, seeds draw several origins and sick servers too. Lower ones draw the worlds that they always did. */
+    static final long FIRST_SICK_SEED = 1_000_000_000;
+
+    private static final int MOST_ORIGINS = 4;
+    private static final int MOST_SICKNESSES = 5;
     private static final long MBPS = 125_000;
     private static final int MOST_EVENTS = 10;
 
@@ -40,8 +45,12 @@ final class RandomScenario {
 
     private final List<Area> regions;
     private final Library library;
+    private final boolean isSick;
+    private final int origins;
 
-    private RandomScenario(SplittableRandom random, SplittableRandom homes) {
+    private RandomScenario(SplittableRandom random, SplittableRandom homes, boolean isSick) {
+        this.isSick = isSick;
+        origins = isSick ? random.nextInt(1, MOST_ORIGINS + 1) : 1;
         this.random = random;
         this.homes = homes;
         regions = IntStream.range(0, random.nextInt(1, 4)).mapToObj(this::area).toList();
@@ -58,7 +67,7 @@ final class RandomScenario {
 
     static Scenario draw(long seed) {
         SplittableRandom root = new SplittableRandom(seed);
-        return new RandomScenario(root.split(), root.split()).scenario(seed);
+        return new RandomScenario(root.split(), root.split(), seed >= FIRST_SICK_SEED).scenario(seed);
     }
 
     /** When a fault starts. */
@@ -80,6 +89,7 @@ final class RandomScenario {
                 DURATION_US,
                 0,
                 Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)),
+                origins,
                 0,
                 library,
                 new Audience(
@@ -102,8 +112,37 @@ final class RandomScenario {
                         Scenario.Isps.NONE),
                 regions,
                 List.of(boxClass("sound", 0.8, 0.01), boxClass("faulty", 0.2, 0.2)),
-                Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
-                        .toList());
+                events());
+    }
+
+    private List<Event> events() {
+        List<Event> events = new ArrayList<>();
+        Stream.concat(Stream.generate(this::event).limit(random.nextInt(MOST_EVENTS + 1)), badDeploy())
+                .forEach(events::add);
+        Stream.generate(this::sickness)
+                .limit(isSick ? random.nextInt(1, MOST_SICKNESSES + 1) : 0)
+                .forEach(events::add);
+        return events;
+    }
+
+    /** Sickness outlasts most crashes, since nothing restarts the server. */
+    private Event sickness() {
+        long atUs = drawStartUs(random);
+        long forUs = random.nextLong(HEALED_US - atUs) + 1;
+        Target target = target(random.nextInt(regions.size()));
+        Event.Direction direction = oneOf(Event.Direction.values());
+        return switch (random.nextInt(5)) {
+            case 0 -> new Event.BadLink(atUs, target, forUs, sides(), direction, random.nextInt(3_000_000), 0);
+            case 1 -> new Event.BadLink(atUs, target, forUs, sides(), direction, 0, random.nextDouble(0.9));
+            case 2 -> new Event.BadLink(atUs, target, forUs, sides(), direction, 0, 1);
+            case 3 -> new Event.Stutter(atUs, target, forUs, random.nextDouble(0.3, 0.99), random.nextInt(50_000, 2_000_000));
+            default ->
+                new Event.ThinLine(atUs, origin(), forUs, (long) (125 * StrictMath.pow(20_000, random.nextDouble())));
+        };
+    }
+
+    private Target origin() {
+        return new Target(Role.ORIGIN, Event.ANY, isSick ? random.nextInt(origins) : 0);
     }
 
     /** Automatic streams have the negative seeds, so that every seed on record still draws the same world. */
@@ -202,7 +241,7 @@ final class RandomScenario {
                 int index = random.nextInt(regions.get(region).schedulers());
                 yield new Target(role, region, oneOf(index, index, index, Target.ALL));
             }
-            case ORIGIN -> new Target(role, Event.ANY, 0);
+            case ORIGIN -> origin();
             case LEDGER, CONTROL ->
                 new Target(role, Event.ANY, oneOf(random.nextInt(Scenario.REPLICAS), Target.LEADER, Target.ALL));
         };

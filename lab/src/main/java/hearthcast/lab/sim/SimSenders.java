@@ -5,6 +5,7 @@ import hearthcast.core.cap.Floors;
 import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.Reservations;
 import hearthcast.core.cap.Reserver;
+import hearthcast.core.cap.ShareLease;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Topology;
 import hearthcast.core.origin.EgressLimiter;
@@ -52,10 +53,27 @@ final class SimSenders {
         process.start(new Reserver<>(process, () -> studio.keys, quota, () -> standing, core), null);
     }
 
-    Reservations atOrigin(Incarnation process, long shareBytesPerS, EgressLimiter limiter) {
-        return new Reservations(
-                process::nowUs,
-                process.random().nextLong(),
-                new Reservations.Fixed(shareBytesPerS, floors, content -> limiter.setCap(content, process.nowUs())));
+    Reservations atOrigin(Incarnation process, ShareLease<?> lease, EgressLimiter limiter) {
+        return new Reservations(process::nowUs, process.random().nextLong(), new Reservations.Share() {
+            @Override
+            public Floors floors() {
+                return floors;
+            }
+
+            @Override
+            public long bytesPerS() {
+                return lease.bytesPerS(process.nowUs());
+            }
+
+            @Override
+            public long lastingBytesPerS() {
+                return lease.lastingBytesPerS(process.nowUs(), Quota.TERM_US);
+            }
+
+            @Override
+            public void limitContent(long bytesPerS) {
+                limiter.setCap(bytesPerS, process.nowUs());
+            }
+        });
     }
 }

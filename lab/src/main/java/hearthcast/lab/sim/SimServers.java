@@ -1,6 +1,6 @@
 package hearthcast.lab.sim;
 
-import hearthcast.core.cap.CapTable;
+import hearthcast.core.cap.Reservations;
 import hearthcast.core.cap.ShareLease;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
@@ -22,11 +22,14 @@ import hearthcast.protocol.Counters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A simulation's schedulers, origin, ledger and control, and the directory that control serves. */
+/** A simulation's schedulers, origins, ledger and control, and the directory that control serves. */
 final class SimServers implements Directory {
 
     /** Nodes learn of a change to the catalogue at the next of these ticks at which control has a quorum. */
@@ -35,16 +38,17 @@ final class SimServers implements Directory {
     private final Studio studio;
     private final Programme programme;
     private final List<List<SimServer>> schedulers = new ArrayList<>();
-    private final SimServer origin;
+    private final List<SimServer> origins = new ArrayList<>();
     private final Quorum ledger;
     private final Quorum control;
     private final Accounts accounts = new Accounts();
     private final Topology topology;
     private final SimSenders senders;
+    private final SimShares shares;
     private final IspTable isps;
     private int shards;
     private Catalog catalog;
-    private LongConsumer tellOrigin = _ -> {};
+    private final Map<Integer, LongConsumer> announcers = new TreeMap<>();
 
     SimServers(Studio studio) {
         this.studio = studio;
@@ -55,18 +59,13 @@ final class SimServers implements Directory {
         for (Area area : studio.world.scenario().regions()) {
             regions.add(addRegion(regions.size(), area));
         }
-        origin = new SimServer(
-                studio,
-                "origin-0",
-                List.of(studio.network.addServer(
-                        studio.lane(studio.layout.centralLane()), Machine.Kind.ORIGIN, Machine.NO_REGION)),
-                (_, process) -> startOrigin(process));
+        IntStream.range(0, studio.world.scenario().origins()).forEach(this::addOrigin);
         ledger = new Quorum(studio, "ledger", this::startLedger);
         control = new Quorum(studio, "control", (_, _) -> List.of());
-        List<Long> replicas = ledger.members().stream()
-                .map(member -> member.machine().address())
+        topology = new Topology(regions, addresses(origins), List.of(addresses(ledger.members())), true);
+        List<SimServer> witnesses = Stream.concat(schedulers.stream().flatMap(List::stream), ledger.members().stream())
                 .toList();
-        topology = new Topology(regions, List.of(origin.machine().address()), List.of(replicas), true);
+        shares = new SimShares(studio, origins, control, witnesses);
         senders = new SimSenders(studio, topology);
     }
 
@@ -96,7 +95,7 @@ final class SimServers implements Directory {
     List<SimServer> all() {
         return Stream.of(
                         schedulers.stream().flatMap(List::stream).toList(),
-                        List.of(origin),
+                        origins,
                         ledger.members(),
                         control.members())
                 .flatMap(List::stream)
@@ -113,7 +112,7 @@ final class SimServers implements Directory {
             case SCHEDULER -> schedulers.get(target.region());
             case LEDGER -> ledger.members();
             case CONTROL -> control.members();
-            case ORIGIN -> List.of(origin);
+            case ORIGIN -> origins;
         };
         return switch (target.index()) {
             case Event.Target.ALL -> role;
@@ -135,6 +134,17 @@ final class SimServers implements Directory {
         return title.live()
                 ? programme.liveTitles().stream().anyMatch(live -> live.isPublished(segment, nowUs))
                 : sequence < title.tracks().getFirst().segments();
+    }
+
+    private static List<Long> addresses(List<SimServer> servers) {
+        return servers.stream().map(server -> server.machine().address()).toList();
+    }
+
+    private void addOrigin(int index) {
+        Machine machine = studio.network.addServer(
+                studio.lane(studio.layout.centralLane()), Machine.Kind.ORIGIN, Machine.NO_REGION);
+        origins.add(new SimServer(
+                studio, "origin-" + index, List.of(machine), (_, process) -> startOrigin(index, process)));
     }
 
     private Region addRegion(int region, Area area) {
@@ -192,16 +202,16 @@ final class SimServers implements Directory {
         return counters;
     }
 
-    private List<Counters<?>> startOrigin(Incarnation process) {
-        long cap = studio.world.capBytesPerS();
-        ShareLease<Incarnation> lease = new ShareLease<>(0, CapTable.ofOne(process, cap), process.nowUs());
-        // A lone origin is its own quorum, so its lease never changes.
-        EgressLimiter limiter = new EgressLimiter(lease.bytesPerS(process.nowUs()), process.nowUs());
-        Policy.OriginCore core =
-                studio.policy.origin(process, this, studio.keys, limiter, senders.atOrigin(process, cap, limiter));
+    private List<Counters<?>> startOrigin(int index, Incarnation process) {
+        ShareLease<SimServer> lease = shares.lease(index, process);
+        LongSupplier leased = () -> lease.bytesPerS(process.nowUs());
+        EgressLimiter limiter = new EgressLimiter(leased.getAsLong(), leased, process.nowUs());
+        Reservations reservations = senders.atOrigin(process, lease, limiter);
+        shares.keep(index, process, lease, reservations);
+        Policy.OriginCore core = studio.policy.origin(process, this, studio.keys, limiter, reservations);
         process.start(core.node(), core.source());
         studio.transfers.originStarted(process, limiter);
-        tellOrigin = segment -> process.call(() -> core.onPublished().accept(segment));
+        announcers.put(index, segment -> process.call(() -> core.onPublished().accept(segment)));
         studio.lanes.at(studio.lanes.nowUs(), () -> programme.liveTitles().forEach(this::announceNewest));
         return List.of(core.counters());
     }
@@ -228,7 +238,7 @@ final class SimServers implements Directory {
     /** As in the origin's process, the core hears only of titles that its catalogue marks live. */
     private void announceNewest(LiveShow title) {
         if (catalog.title(title.id()) != null) {
-            title.edges(title.newestAt(studio.lanes.nowUs())).forEach(tellOrigin);
+            announcers.values().forEach(origin -> title.edges(title.newestAt(studio.lanes.nowUs())).forEach(origin));
         }
     }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -135,18 +136,25 @@ final class Simulation {
             switch (fault) {
                 case Event.Kill _ -> server.kill(untilUs);
                 case Event.Pause _ -> server.pause(untilUs);
-                case Event.Partition partition -> cutOff(server.machines(), partition.from(), untilUs);
+                case Event.Stutter _ ->
+                    fault.spells(untilUs)
+                            .forEach(spell -> studio.lanes.at(spell.fromUs(), () -> server.pause(spell.untilUs())));
+                case Event.Partition partition ->
+                    studio.network.cut(between(server, partition.from(), Event.Direction.BOTH), fault.atUs(), untilUs);
+                case Event.BadLink link ->
+                    studio.network.spoil(
+                            between(server, link.from(), link.direction()), link.delayUs(), link.loss(), untilUs);
+                case Event.ThinLine line -> studio.network.narrow(server.machine(), line.bytesPerS(), untilUs);
             }
         }
     }
 
-    private void cutOff(List<Machine> inside, Set<Event.Side> sides, long untilUs) {
-        studio.network.cut(
-                (from, to) -> inside.contains(from)
-                        ? !inside.contains(to) && sides.contains(side(to))
-                        : inside.contains(to) && sides.contains(side(from)),
-                studio.lanes.nowUs(),
-                untilUs);
+    private static BiPredicate<Machine, Machine> between(
+            SimServer server, Set<Event.Side> sides, Event.Direction direction) {
+        List<Machine> inside = server.machines();
+        return (from, to) -> inside.contains(from)
+                ? direction != Event.Direction.IN && !inside.contains(to) && sides.contains(side(to))
+                : direction != Event.Direction.OUT && inside.contains(to) && sides.contains(side(from));
     }
 
     private static Event.Side side(Machine machine) {

@@ -6,6 +6,7 @@ import hearthcast.lab.scenario.Scenario;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Tells a report's reader where an event struck, how hard, and for how long. */
@@ -30,10 +31,29 @@ record EventWords(Scenario scenario) {
                 server(kill.target()) + " is killed and stays down " + lasting(kill.forUs()) + disk(kill.disk());
             case Event.Pause pause -> server(pause.target()) + " is frozen " + lasting(pause.forUs());
             case Event.Partition cut ->
-                server(cut.target()) + " is cut off from "
-                        + cut.from().stream().sorted().map(RowKind::word).collect(Collectors.joining(" and ")) + " "
-                        + lasting(cut.forUs());
+                server(cut.target()) + " is cut off from " + sides(cut.from()) + " " + lasting(cut.forUs());
+            case Event.BadLink link ->
+                "packets " + way(link) + " are " + seconds(link.delayUs()) + " late and " + percent(link.loss())
+                        + " are lost " + lasting(link.forUs());
+            case Event.ThinLine line ->
+                server(line.target()) + " can send only " + (float) (line.bytesPerS() / 125e3) + " Mbps "
+                        + lasting(line.forUs());
+            case Event.Stutter stutter ->
+                server(stutter.target()) + " is frozen " + percent(stutter.share()) + " of the time in spells of "
+                        + seconds(stutter.spellUs()) + " " + lasting(stutter.forUs());
         };
+    }
+
+    private String way(Event.BadLink link) {
+        return switch (link.direction()) {
+            case BOTH -> "between " + server(link.target()) + " and " + sides(link.from());
+            case IN -> "from " + sides(link.from()) + " to " + server(link.target());
+            case OUT -> "from " + server(link.target()) + " to " + sides(link.from());
+        };
+    }
+
+    private static String sides(Set<Event.Side> sides) {
+        return sides.stream().sorted().map(RowKind::word).collect(Collectors.joining(" and "));
     }
 
     private String boxes(Event.OnBoxes event, int boxClass) {

@@ -2,6 +2,7 @@ package hearthcast.lab.sim.net;
 
 import hearthcast.lab.world.Attachment;
 import hearthcast.lab.world.DatagramBudget;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,13 @@ public final class Machine extends AccessLink {
     /** Only a scheduler's machine has one. */
     @Nullable
     DatagramBudget budget;
+
+    /** Only an origin's machine has one, from its first start. */
+    @Nullable
+    OriginPacer pacer;
+
+    /** The rates to which faults hold an origin's transfers, in bytes a second. */
+    final List<Long> thinLines = new ArrayList<>(0);
 
     /** The most uploads that may move at once, whatever the core says. */
     int slots;

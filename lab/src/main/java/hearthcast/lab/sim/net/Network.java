@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,20 @@ public final class Network {
      */
     public record Weather(double loss, double duplicateShare, double delayShare, int longestDelayUs) {}
 
+    private record BadLink(BiPredicate<Machine, Machine> pairs, int delayUs, double loss) {}
+
+    /** Linux's least wait to repeat a segment of an open connection. It doubles each time. */
+    static final int TCP_REPEAT_US = 200_000;
+
+    /** A message between servers that has been lost this often takes minutes. */
+    private static final int MOST_TCP_REPEATS = 9;
+
     private final World world;
     private final Scenario.Network spec;
     final Lanes lanes;
     private final List<Machine> machines = new ArrayList<>();
     private final List<BiPredicate<Machine, Machine>> cuts = new ArrayList<>();
+    private final List<BadLink> badLinks = new ArrayList<>();
     private @Nullable Weather weather;
     private boolean isChargingServers;
 
@@ -102,6 +112,32 @@ public final class Network {
         });
     }
 
+    /** From now, whatever goes from the first machine to the second of each pair that matches is late, and may be lost. */
+    public void spoil(BiPredicate<Machine, Machine> pairs, int delayUs, double loss, long untilUs) {
+        if (loss == 1) {
+            cut(pairs, lanes.nowUs(), untilUs);
+            return;
+        }
+        BadLink link = new BadLink(pairs, delayUs, loss);
+        badLinks.add(link);
+        lanes.at(untilUs, () -> badLinks.remove(link));
+    }
+
+    /** From now, an origin's transfers share a line of this rate. */
+    public void narrow(Machine origin, long bytesPerS, long untilUs) {
+        origin.thinLines.add(bytesPerS);
+        lanes.at(untilUs, () -> origin.thinLines.remove(Long.valueOf(bytesPerS)));
+    }
+
+    /** How much longer than usual a message on an open connection takes, with its repeats. */
+    public long drawLateUs(Machine from, Machine to, RandomGenerator random) {
+        long lateUs = addedDelayUs(from, to);
+        for (int lost = 0; lost < MOST_TCP_REPEATS && drawAddedLoss(from, to, random); lost++) {
+            lateUs += (long) TCP_REPEAT_US << lost;
+        }
+        return lateUs;
+    }
+
     /** Records servers' datagrams to homes as egress, with their headers. */
     public void chargeServers() {
         isChargingServers = true;
@@ -121,6 +157,28 @@ public final class Network {
         boolean far =
                 one.region != other.region && one.region != Machine.NO_REGION && other.region != Machine.NO_REGION;
         return (peers ? spec.peerRttUs() : spec.schedulerRttUs()) + (far ? spec.crossRegionRttUs() : 0);
+    }
+
+    int addedDelayUs(Machine from, Machine to) {
+        int delayUs = 0;
+        for (int at = 0; at < badLinks.size(); at++) {
+            delayUs += badLinks.get(at).pairs.test(from, to) ? badLinks.get(at).delayUs : 0;
+        }
+        return delayUs;
+    }
+
+    double addedLoss(Machine from, Machine to) {
+        double passing = 1;
+        for (int at = 0; at < badLinks.size(); at++) {
+            passing *= badLinks.get(at).pairs.test(from, to) ? 1 - badLinks.get(at).loss : 1;
+        }
+        return 1 - passing;
+    }
+
+    /** Draws nothing on a sound link. */
+    boolean drawAddedLoss(Machine from, Machine to, RandomGenerator random) {
+        double loss = addedLoss(from, to);
+        return loss > 0 && random.nextDouble() < loss;
     }
 
     @Nullable
@@ -147,13 +205,13 @@ public final class Network {
             lane.recorder().egress(lane.nowUs(), length + ServerLink.HEADER_BYTES);
         }
         long source = from.send(address);
-        if (waitUs == DatagramBudget.DROPPED || source == 0 || to == null || !passes(from, to) || drawLoss(lane)) {
+        if (waitUs == DatagramBudget.DROPPED || source == 0 || to == null || !passes(from, to) || drawLoss(lane) || drawAddedLoss(from, to, random)) {
             return;
         }
         byte[] bytes = new byte[length];
         datagram.getBytes(0, bytes);
         Datagram travelling = new Datagram(aside ? Attachment.aside(source) : source, address, to, bytes);
-        long delayUs = waitUs + roundTripUs(from, to) / 2;
+        long delayUs = waitUs + roundTripUs(from, to) / 2 + addedDelayUs(from, to);
         if (weather == null) {
             lane.post(to.lane, delayUs + drawJitterUs(lane), travelling);
         } else if (random.nextDouble() >= weather.loss) {

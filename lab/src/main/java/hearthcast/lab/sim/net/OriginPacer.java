@@ -4,6 +4,7 @@ import hearthcast.core.origin.EgressLimiter;
 import hearthcast.lab.record.Measure;
 import hearthcast.lab.world.DatagramBudget;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Sends the bytes of one origin process through its limiter, highest level and then oldest first, and records them. */
@@ -96,14 +97,19 @@ final class OriginPacer {
     private void send() {
         long sentBytes = 0;
         boolean dry = origin.isPaused();
+        // A full line knows nothing of ranks.
+        List<Long> lines = origin.machine.thinLines;
+        double fairPerUs = lines.isEmpty() ? Double.POSITIVE_INFINITY : Collections.min(lines) / 1e6 / queue.size();
         for (Paced paced : queue) {
-            long wanted = dry || !paced.upload.isConnected() ? 0 : Math.min(paced.leftBytes, paced.mostPerTick);
+            long most = Math.min(
+                    paced.mostPerTick, (long) Math.ceil(Math.min(fairPerUs, paced.upload.tcpPerUs()) * TICK_US));
+            long wanted = dry || !paced.upload.isConnected() ? 0 : Math.min(paced.leftBytes, most);
             long taken = wanted == 0 ? 0 : limiter.take(wanted, origin.nowUs());
             dry |= taken < wanted;
             sentBytes += taken;
             paced.leftBytes -= taken;
             paced.upload.sendAt(
-                    (double) (paced.leftBytes == 0 ? paced.mostPerTick : taken) / TICK_US / SENT_PER_CONTENT_BYTE);
+                    (double) (paced.leftBytes == 0 ? most : taken) / TICK_US / SENT_PER_CONTENT_BYTE);
         }
         if (sentBytes > 0) {
             lane.recorder().egress(lane.nowUs(), sentBytes);

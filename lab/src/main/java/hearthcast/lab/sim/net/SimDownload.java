@@ -20,9 +20,7 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
     /** TCP's first retransmission. */
     private static final int TCP_RETRY_US = 1_000_000;
 
-    /** Linux's least and longest waits to repeat a segment of an open connection. */
-    private static final int TCP_REPEAT_US = 200_000;
-
+    /** Linux's longest wait to repeat a segment of an open connection. */
     private static final int LONGEST_TCP_REPEAT_US = 120_000_000;
 
     private static final int FIRST_REPEAT_US = 120_000;
@@ -87,7 +85,11 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
         transfers = assembly.transfers;
         process = assembly.holder;
         segmentBytes = assembly.segmentBytes;
-        oneWayUs = transfers.network.roundTripUs(source, process.machine) / 2;
+        Network network = transfers.network;
+        oneWayUs = (network.roundTripUs(source, process.machine)
+                        + network.addedDelayUs(source, process.machine)
+                        + network.addedDelayUs(process.machine, source))
+                / 2;
         goodput = Goodput.ofPath(transfers.world.scenario().network());
         upload = new SimUpload(this);
     }
@@ -119,7 +121,7 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
         Network network = transfers.network;
         boolean fromHome = source.kind.isHome();
         long lateUs = 0;
-        int waitUs = fromHome ? FIRST_REPEAT_US : TCP_REPEAT_US + 2 * oneWayUs;
+        int waitUs = fromHome ? FIRST_REPEAT_US : Network.TCP_REPEAT_US + 2 * oneWayUs;
         for (int lost = 0;
                 lost < MOST_REPEATS && (network.drawLoss(on) || (lost > 0 && fromHome && network.drawLoss(on)));
                 lost++) {
@@ -150,7 +152,11 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
         pulledUs = lane.nowUs();
         boolean toHome = source.kind.isHome();
         long from = toHome ? holder().send(address) : holder().address();
-        if (from == 0 || transfers.network.drawLoss(lane)) {
+        Network network = transfers.network;
+        if (from == 0
+                || network.drawLoss(lane)
+                || network.drawAddedLoss(holder(), source, lane.random)
+                || network.drawAddedLoss(source, holder(), lane.random)) {
             onMissed();
         } else {
             SimUpload other = upload;

@@ -29,7 +29,6 @@ public final class Transfers {
     private final Map<Integer, byte[]> blanks = new ConcurrentHashMap<>();
 
     private LongToIntFunction sizes;
-    private @Nullable OriginPacer pacer;
 
     public Transfers(World world, Network network, Stock stock) {
         this.world = world;
@@ -51,7 +50,7 @@ public final class Transfers {
 
     /** From now on the origin's bytes go through this process's limiter. */
     public void originStarted(Incarnation origin, EgressLimiter limiter) {
-        pacer = new OriginPacer(origin, limiter);
+        origin.machine.pacer = new OriginPacer(origin, limiter);
     }
 
     /** Gives segments other sizes than their tracks' means. There should be few in all. Call it before the run. */
@@ -75,14 +74,8 @@ public final class Transfers {
                 : null;
     }
 
-    /** Null unless the source is an origin. */
-    @Nullable
-    OriginPacer pacer(Machine source) {
-        return source.kind == Machine.Kind.ORIGIN ? pacer : null;
-    }
-
     void startSending(SimUpload upload, Machine source) {
-        OriginPacer origin = pacer(source);
+        OriginPacer origin = source.pacer;
         if (origin != null) {
             origin.add(upload);
         } else {
