@@ -46,6 +46,7 @@ final class DrillCluster {
         long viewers =
                 scenario.regions().stream().mapToLong(Scenario.Area::viewers).sum();
         long requestsPerS = viewers * 1_000_000 / scenario.catalog().segmentUs();
-        return (int) Math.max(scenario.origins(), Math.ceilDiv(Math.min(segmentsPerS, requestsPerS), SEGMENTS_PER_S_PER_ORIGIN));
+        return (int) Math.max(
+                scenario.origins(), Math.ceilDiv(Math.min(segmentsPerS, requestsPerS), SEGMENTS_PER_S_PER_ORIGIN));
     }
 }

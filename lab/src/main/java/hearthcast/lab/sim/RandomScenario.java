@@ -135,7 +135,8 @@ final class RandomScenario {
             case 0 -> new Event.BadLink(atUs, target, forUs, sides(), direction, random.nextInt(3_000_000), 0);
             case 1 -> new Event.BadLink(atUs, target, forUs, sides(), direction, 0, random.nextDouble(0.9));
             case 2 -> new Event.BadLink(atUs, target, forUs, sides(), direction, 0, 1);
-            case 3 -> new Event.Stutter(atUs, target, forUs, random.nextDouble(0.3, 0.99), random.nextInt(50_000, 2_000_000));
+            case 3 ->
+                new Event.Stutter(atUs, target, forUs, random.nextDouble(0.3, 0.99), random.nextInt(50_000, 2_000_000));
             default ->
                 new Event.ThinLine(atUs, origin(), forUs, (long) (125 * StrictMath.pow(20_000, random.nextDouble())));
         };

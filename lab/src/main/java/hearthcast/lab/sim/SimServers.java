@@ -238,7 +238,10 @@ final class SimServers implements Directory {
     /** As in the origin's process, the core hears only of titles that its catalogue marks live. */
     private void announceNewest(LiveShow title) {
         if (catalog.title(title.id()) != null) {
-            announcers.values().forEach(origin -> title.edges(title.newestAt(studio.lanes.nowUs())).forEach(origin));
+            announcers
+                    .values()
+                    .forEach(origin ->
+                            title.edges(title.newestAt(studio.lanes.nowUs())).forEach(origin));
         }
     }
 }

@@ -205,7 +205,12 @@ public final class Network {
             lane.recorder().egress(lane.nowUs(), length + ServerLink.HEADER_BYTES);
         }
         long source = from.send(address);
-        if (waitUs == DatagramBudget.DROPPED || source == 0 || to == null || !passes(from, to) || drawLoss(lane) || drawAddedLoss(from, to, random)) {
+        if (waitUs == DatagramBudget.DROPPED
+                || source == 0
+                || to == null
+                || !passes(from, to)
+                || drawLoss(lane)
+                || drawAddedLoss(from, to, random)) {
             return;
         }
         byte[] bytes = new byte[length];

@@ -108,8 +108,7 @@ final class OriginPacer {
             dry |= taken < wanted;
             sentBytes += taken;
             paced.leftBytes -= taken;
-            paced.upload.sendAt(
-                    (double) (paced.leftBytes == 0 ? most : taken) / TICK_US / SENT_PER_CONTENT_BYTE);
+            paced.upload.sendAt((double) (paced.leftBytes == 0 ? most : taken) / TICK_US / SENT_PER_CONTENT_BYTE);
         }
         if (sentBytes > 0) {
             lane.recorder().egress(lane.nowUs(), sentBytes);
