@@ -12,6 +12,8 @@ import hearthcast.core.origin.Origin;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.JoinEncoder;
+import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.transfer.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,13 @@ class PartsTest {
                 .filter(ask -> ask.from() >= Stage.address(FIRST_VIEWER))
                 .count();
         assertThat(asks / 4.0 / 30).as("asks for each viewer in 4 s").isLessThan(0.2);
+    }
+
+    @Test
+    void boxesOfAnOlderReleaseAreNotToldToRelayThem() {
+        stage.leaveOutFrom(JoinEncoder.TEMPLATE_ID, JoinEncoder.cutsEncodingOffset());
+        start(40, 4);
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID)).isEmpty();
     }
 
     @Test

@@ -17,20 +17,16 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Counters;
-import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskEncoder;
-import hearthcast.protocol.message.EnvelopeDecoder;
 import hearthcast.protocol.message.FillEncoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.StockDecoder;
-import hearthcast.protocol.wire.Outbound;
 import hearthcast.protocol.wire.ServerLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** A film of 4 Mbps, on boxes that send 1.6 Mbps and hold a sliver each. */
@@ -157,7 +153,7 @@ class SliversTest {
 
     @Test
     void soDoSlowOnesOfAnOlderRelease() {
-        leaveOutFrom(JoinEncoder.TEMPLATE_ID, JoinEncoder.cutsEncodingOffset());
+        stage.leaveOutFrom(JoinEncoder.TEMPLATE_ID, JoinEncoder.cutsEncodingOffset());
         List<MemoryCache> caches = lendEmpty(SLOW_BYTES_PER_S);
         stage.runMs(60_000);
 
@@ -167,7 +163,7 @@ class SliversTest {
 
     @Test
     void andSoDoNewOnesWhileTheirViewersAreOlder() {
-        leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
+        stage.leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
         lend(true);
         play();
         List<MemoryCache> caches = addEmpty(SLOW_BYTES_PER_S);
@@ -185,7 +181,7 @@ class SliversTest {
         assertThat(counters.get(ShardCounter.NOW_SLIVERS_ABOVE_KBPS)).isBetween(1L, SLOW_BYTES_PER_S / 125L);
         assertThat(counters.get(ShardCounter.NOW_OLD_HOMES)).isZero();
 
-        leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
+        stage.leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
         play();
         stage.runMs(60_000);
         assertThat(counters.get(ShardCounter.NOW_OLD_HOMES)).isOne();
@@ -194,7 +190,7 @@ class SliversTest {
     @Test
     void anOlderViewerIsSentToNoHolderOfSlivers() {
         lend(false, 0, 1, 2, 3, 4, 5, 6, 7);
-        leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
+        stage.leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
         stage.sent.clear();
 
         play();
@@ -224,29 +220,6 @@ class SliversTest {
         stage.runMs(13_000);
 
         assertThat(shard.explainBox(Stage.id(1)).shelves()).isEqualTo(Shelf.STRIPES * Sliver.KINDS);
-    }
-
-    /** From now on, messages of this type lack the fields from this offset on. */
-    private void leaveOutFrom(int type, int offset) {
-        stage.lost = datagram -> {
-            if (datagram.type() != type) {
-                return false;
-            }
-            UnsafeBuffer older = new UnsafeBuffer(datagram.bytes().clone());
-            EnvelopeDecoder envelope = new EnvelopeDecoder().wrap(older, 0, EnvelopeDecoder.BLOCK_LENGTH, 0);
-            int body = Outbound.OVERHEAD_BYTES - Long.BYTES;
-            int block = older.getShort(EnvelopeDecoder.BLOCK_LENGTH);
-            int sealed = envelope.sealedBytes() - (block - offset);
-            older.putBytes(body + offset, datagram.bytes(), body + block, sealed - body - offset);
-            older.putShort(EnvelopeDecoder.BLOCK_LENGTH, (short) offset);
-            older.putShort(EnvelopeDecoder.sealedBytesEncodingOffset(), (short) sealed);
-            Mac mac = new Mac();
-            assertThat(mac.useHomeKey(Stage.KEYS, 0, envelope.home())).isTrue();
-            older.putLong(sealed, mac.of(older, sealed));
-            stage.path.accept(
-                    () -> stage.deliver(new Stage.Datagram(datagram.from(), datagram.to(), older.byteArray())));
-            return true;
-        };
     }
 
     /** Fifty boxes, whose caches hold the film about ten times. Two have room for all of it. */

@@ -32,8 +32,10 @@ import hearthcast.protocol.Witness;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.EnvelopeDecoder;
 import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.message.OrderEncoder;
 import hearthcast.protocol.transfer.Source;
@@ -368,6 +370,28 @@ final class Stage implements Directory {
             runMs(1);
         }
         assertThat(done.getAsBoolean()).as("within %d ms", mostMs).isTrue();
+    }
+
+    /** From now on, messages of this type lack the fields from this offset on. */
+    void leaveOutFrom(int type, int offset) {
+        lost = datagram -> {
+            if (datagram.type() != type) {
+                return false;
+            }
+            UnsafeBuffer older = new UnsafeBuffer(datagram.bytes().clone());
+            EnvelopeDecoder envelope = new EnvelopeDecoder().wrap(older, 0, EnvelopeDecoder.BLOCK_LENGTH, 0);
+            int body = Outbound.OVERHEAD_BYTES - Long.BYTES;
+            int block = older.getShort(EnvelopeDecoder.BLOCK_LENGTH);
+            int sealed = envelope.sealedBytes() - (block - offset);
+            older.putBytes(body + offset, datagram.bytes(), body + block, sealed - body - offset);
+            older.putShort(EnvelopeDecoder.BLOCK_LENGTH, (short) offset);
+            older.putShort(EnvelopeDecoder.sealedBytesEncodingOffset(), (short) sealed);
+            Mac mac = new Mac();
+            assertThat(mac.useHomeKey(KEYS, 0, envelope.home())).isTrue();
+            older.putLong(sealed, mac.of(older, sealed));
+            path.accept(() -> deliver(new Datagram(datagram.from(), datagram.to(), older.byteArray())));
+            return true;
+        };
     }
 
     void deliver(Datagram datagram) {

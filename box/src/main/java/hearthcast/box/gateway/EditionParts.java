@@ -127,6 +127,11 @@ final class EditionParts {
         return ahead(Track.segmentsOf(SegmentKey.track(key)), sequence) < 0;
     }
 
+    /** The same, and without stating its parts, so that any which have yet to come never will. */
+    boolean isPassedOver(long key, int sequence) {
+        return isListed(key, sequence) && listed(Track.segmentsOf(SegmentKey.track(key)), sequence) == null;
+    }
+
     /** 0 for the segment that is growing, and less if the index has gone past it, or states no parts for the track. */
     int ahead(int track, int sequence) {
         TrackParts parts = stated.get(track);

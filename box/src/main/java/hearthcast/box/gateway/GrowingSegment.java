@@ -176,6 +176,9 @@ final class GrowingSegment {
             if (own.state() == Future.State.SUCCESS) {
                 return own.resultNow();
             }
+            if (source.isPassedOver(key, sequence)) {
+                return null;
+            }
             long nowNs = System.nanoTime();
             if (spare == null || spare.state() != Future.State.SUCCESS) {
                 lackedSpareNs = nowNs;

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -255,25 +256,43 @@ final class PartAnswer {
         GrowingSegment followed = parts.followed(name);
         List<Arrived> arrived =
                 followed == null ? List.of() : followed.progress().parts();
-        // An index does not state the parts of a segment in the middle of which another publisher took over.
-        List<Stated> cuts = listed != null
-                ? listed.parts()
-                : arrived.stream()
-                        .map(part -> new Stated(
-                                part.bytes(),
-                                part.header().durationUs(),
-                                part.header().isIndependent()))
-                        .toList();
-        Media whole = name.place() >= cuts.size() ? null : whole(request.patience(), room);
-        int from = cuts.stream().limit(name.place()).mapToInt(Stated::bytes).sum();
-        if (whole == null || from + cuts.get(name.place()).bytes() > whole.bytes.length) {
+        boolean isKnown = listed != null
+                ? name.place() < listed.parts().size()
+                : !arrived.isEmpty() && name.place() <= arrived.size();
+        Media whole = isKnown ? whole(request.patience(), room) : null;
+        List<Stated> cuts = whole == null ? List.of() : listed != null ? listed.parts() : cutsOf(whole.bytes, arrived);
+        if (whole == null || name.place() >= cuts.size()) {
             return null;
         }
+        int from = cuts.stream().limit(name.place()).mapToInt(Stated::bytes).sum();
         Stated cut = cuts.get(name.place());
-        byte[] bytes = Arrays.copyOfRange(whole.bytes, from, from + cut.bytes());
-        return listed != null || Crc.of(bytes) == arrived.get(name.place()).checksum()
-                ? new Media(whole.key, bytes, whole.from, from == 0 || cut.isIndependent(), false)
-                : null;
+        return new Media(
+                whole.key,
+                Arrays.copyOfRange(whole.bytes, from, from + cut.bytes()),
+                whole.from,
+                from == 0 || cut.isIndependent(),
+                false);
+    }
+
+    /**
+     * An index does not state the parts of a segment in the middle of which another publisher took over. These are those that had
+     * come, if it begins with them, and then its rest, for the part that was hinted at.
+     */
+    private static List<Stated> cutsOf(byte[] whole, List<Arrived> arrived) {
+        List<Stated> cuts = new ArrayList<>();
+        int at = 0;
+        for (Arrived part : arrived) {
+            if (part.bytes() > whole.length - at
+                    || Crc.of(Arrays.copyOfRange(whole, at, at + part.bytes())) != part.checksum()) {
+                return List.of();
+            }
+            cuts.add(new Stated(part.bytes(), 0, part.header().isIndependent()));
+            at += part.bytes();
+        }
+        if (at < whole.length) {
+            cuts.add(new Stated(whole.length - at, 0, false));
+        }
+        return cuts;
     }
 
     /** Null if the index has passed the segment by. */

@@ -9,6 +9,8 @@ import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a player of low-latency HLS gets. */
 class LowLatencyHlsTest extends PartedStage {
@@ -100,6 +102,21 @@ class LowLatencyHlsTest extends PartedStage {
         assertThat(home.played.counts().getOrDefault(Count.PEER, 0L) - before).isEqualTo("900 a 900 1".length());
         assertThat(home.played.counts().getOrDefault(Count.CENTRAL, 0L)).isOne();
         assertThat(home.played.counts().getOrDefault(Count.CACHE, 0L)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'a ', 200", "'b ', 404"})
+    void afterATakeoverTheHintedPartIsTheRestOfItsSegmentUnlessThatIsAnother(String first, int status)
+            throws Exception {
+        part(3, 0, HIGH, Role.INNER, first);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=0")).contains("PART,URI=\"hearthcast-part-2-3-1.m4s");
+
+        list(3, 2, 2);
+        var hinted = home.get("tv/hearthcast-part-2-3-1.m4s");
+
+        assertThat(hinted.statusCode()).isEqualTo(status);
+        assertThat(new String(hinted.body(), UTF_8).equals("900 3")).isEqualTo(status == 200);
+        assertThat(home.text("tv/hearthcast-part-2-3-0.m4s")).isEqualTo(first);
     }
 
     @Test

@@ -113,6 +113,9 @@ public final class MemoryCluster
     /** The edition that no origin can vouch for. */
     public volatile int crashedUnder = -1;
 
+    public volatile boolean takesParts;
+    public final List<Long> signedParts = new CopyOnWriteArrayList<>();
+
     public volatile boolean isRestarting;
     public volatile boolean drawsNonces;
     public volatile LongFunction<Duration> stillFor = _ -> Duration.ZERO;
@@ -315,7 +318,7 @@ public final class MemoryCluster
     public Set<Long> stock(int title) {
         onStock.run();
         return stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0)).keySet().stream()
-                .filter(key -> read(key) != null)
+                .filter(key -> read(key) != null && !signedParts.contains(key))
                 .collect(Collectors.toSet());
     }
 
@@ -342,6 +345,17 @@ public final class MemoryCluster
                 throw new BadInput("it is already published with other bytes");
             }
         }
+    }
+
+    @Override
+    public boolean takesParts() {
+        return takesParts;
+    }
+
+    @Override
+    public void putParts(SequencedMap<Long, byte[]> parts) {
+        signedParts.addAll(parts.keySet());
+        parts.forEach(stored::putIfAbsent);
     }
 
     @Override

@@ -64,10 +64,15 @@ abstract class PartedStage extends ChannelStage {
 
     /** Publishes the whole segment, and its index. */
     void list(int segment) throws IOException {
+        list(segment, segment - 1, segment);
+    }
+
+    /** The same, with the parts of these stated. */
+    void list(int segment, int first, int last) throws IOException {
         encode(segment, HIGH, LOW);
         List<Stated> cuts =
                 List.of(new Stated(2, PART_US, true), new Stated(4, PART_US, false), new Stated(1, PART_US, false));
-        List<Parted> recent = IntStream.of(segment - 1, segment)
+        List<Parted> recent = IntStream.rangeClosed(first, last)
                 .mapToObj(one -> new Parted(one, one * PARTS, cuts))
                 .toList();
         TrackParts parts = new TrackParts(PART_US, recent, segment + 1, (segment + 1) * PARTS);

@@ -135,10 +135,11 @@ final class LiveListing {
         }
     }
 
-    /** Each track's lower rung, whether that is proven, and whether it has had a segment to be sized by. */
+    /** Each track's lower rung, whether that is proven, whether it has had a segment to be sized by, and its parts. */
     private static List<String> shape(List<Track> tracks) {
         return tracks.stream()
-                .map(track -> track.lower() + " " + track.lowerUnproven() + " " + (track.segmentBytes() > 1))
+                .map(track -> track.lower() + " " + track.lowerUnproven() + " " + (track.segmentBytes() > 1) + " "
+                        + track.partMs())
                 .toList();
     }
 }

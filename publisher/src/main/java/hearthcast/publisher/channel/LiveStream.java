@@ -5,6 +5,7 @@ import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -57,6 +58,9 @@ public final class LiveStream {
 
     private static final long TRIM_EVERY_MS = 30_000;
 
+    /** A low-latency source's renditions are taken as each ends, a frame or two apart. One index is enough for them all. */
+    private static final long GATHER_MS = 100;
+
     /** A programme's id is below this, so that any reader of JSON holds it exactly. */
     private static final long PROGRAMMES = 1L << 53;
 
@@ -89,6 +93,7 @@ public final class LiveStream {
     private int offeredTracks;
     private @Nullable Long playableSinceMs;
     private long changedAtMs;
+    private long dirtySinceMs;
     private long movedAtMs = Long.MIN_VALUE;
 
     /** For how long it has tried to take a listed segment, with no other read or taken. */
@@ -157,6 +162,7 @@ public final class LiveStream {
 
     private boolean refresh(long nowMs) {
         boolean changed = source.take(nowMs);
+        dirtySinceMs = dirty ? dirtySinceMs : nowMs;
         dirty |= changed;
         changedAtMs = changed ? nowMs : changedAtMs;
         boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
@@ -219,6 +225,7 @@ public final class LiveStream {
 
     /** Gives a new programme its edition, and returns the id. Polls then send to that, though nobody can see it yet. */
     int begin(Destination destination, String name, long nowMs) throws IOException {
+        live.parts.seekAdmission(destination.catalogue(), Runnable::run, nowMs);
         int id = destination.catalogue().newTitleId(name);
         List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
         Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
@@ -281,6 +288,8 @@ public final class LiveStream {
         listing = new LiveListing(title, env.background(), live.notices);
         source.adopt(from);
         offeredIndexes = indexes.next();
+        live.parts.adopt(title);
+        live.parts.startAfter(indexes.next());
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         sentAtMs = nowMs;
@@ -309,6 +318,7 @@ public final class LiveStream {
                         .toList());
         unsent.clear();
         pager.leave();
+        live.parts.startAfter(indexes.next());
         mending.onNewEdition();
         published = Map.of();
         dirty = true;
@@ -386,7 +396,8 @@ public final class LiveStream {
         if (ended) {
             live.files.endTracks();
         }
-        if (dirty || ended || listing().title().tracks().size() != offeredTracks) {
+        boolean gathers = nowMs - dirtySinceMs < GATHER_MS && live.parts.isSegmentDue();
+        if ((dirty && !gathers) || ended || listing().title().tracks().size() != offeredTracks) {
             snapshot(nowMs);
         } else {
             unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
@@ -394,6 +405,8 @@ public final class LiveStream {
         flush(destination, nowMs);
         tell();
         if (isListed) {
+            live.parts.seekAdmission(destination.catalogue(), env.background(), nowMs);
+            live.parts.open(listing().title(), indexes.next(), destination.store()::putParts);
             listing().update(destination.catalogue(), live.tracks(), tracks(), source.segmentMs(), nowMs);
         }
         // Origins would refuse what is sent again behind a trim.
@@ -486,6 +499,10 @@ public final class LiveStream {
                 .toList();
         Map<String, String> notes = new HashMap<>(live.files.notes());
         notes.putAll(live.notes);
+        if (listing().title().hasParts() && !ended) {
+            List<Integer> current = tracks().stream().map(LiveTrack::track).toList();
+            notes.putAll(TrackParts.notes(texts, live.parts.stated(listing().title(), current, indexes.next())));
+        }
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         TitleIndex whole = new TitleIndex(
                 entries().getFirst(),
@@ -519,6 +536,7 @@ public final class LiveStream {
             if (first.track() == TrackLayout.INDEX_TRACK) {
                 offeredIndexes = first.sequence() + 1;
                 offeredIndex = lastIndex;
+                live.parts.onSegmentsUploaded();
             }
             put(destination, EditionPart.read(id, unsent.getFirst()));
             unsent.removeFirst();

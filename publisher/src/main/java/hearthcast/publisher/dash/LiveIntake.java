@@ -13,6 +13,7 @@ import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack.Ready;
 import hearthcast.publisher.live.LiveTrack.Step;
 import hearthcast.publisher.live.LiveTrack.Taken;
+import hearthcast.publisher.parts.ChunkedSegment;
 import hearthcast.publisher.read.Ladder;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.PackageFiles.Content;
@@ -244,6 +245,13 @@ final class LiveIntake {
             if (grade != null) {
                 lanes.onTaken(source.run, grade.ladder(), timeline.startMs(one, slot), taken.get(i));
             }
+        }
+        Series open = seriesOf(source, one);
+        if (open != null && !taken.isEmpty()) {
+            byte[] initialization = open.initialization == null || taken.getLast().placed == null
+                    ? null
+                    : open.initialization.keyOrMap();
+            lane.track.expectParts(ChunkedSegment.after(slots.getLast(), one, initialization, title.source));
         }
         timeline.onTaken(source, one, slots.getLast());
         lane.passed += slots.size();

@@ -288,7 +288,8 @@ final class PlayersMpd {
         periods.forEach(period -> period.keep(depthMs + 2L * segmentMs()));
         title.notes.compute(
                 LiveTitle.OWED_NOTE + path, (_, _) -> owed == null || ended ? null : owed.afterMs + " " + owed.untilMs);
-        // Low latency is not on offer, and a time that was right when it was written is wrong when it arrives.
+        // Low latency is for a gateway to offer, and a time that was right when it was written is wrong when it
+        // arrives.
         Xml.remove(root, "BaseURL", "ServiceDescription");
         Xml.children(root, "UTCTiming").stream()
                 .filter(timing -> timing.getAttribute("schemeIdUri").contains(":direct:"))

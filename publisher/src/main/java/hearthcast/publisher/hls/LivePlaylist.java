@@ -13,6 +13,7 @@ import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.live.LiveTrack.Ready;
 import hearthcast.publisher.live.LiveTrack.Taken;
 import hearthcast.publisher.live.Watched;
+import hearthcast.publisher.parts.HlsParts;
 import hearthcast.publisher.read.HlsPackage;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Playlist;
@@ -104,6 +105,7 @@ final class LivePlaylist {
     private final LiveWindow window;
     private final LiveHistory history;
     private final LivePast past;
+    private final HlsParts parts;
     private final LiveTitle.Trouble trouble;
     private final LiveNumbers numbers = new LiveNumbers();
 
@@ -171,6 +173,7 @@ final class LivePlaylist {
         this.window = new LiveWindow(title);
         this.history = new LiveHistory(title, track, window);
         this.past = new LivePast(track::tryRead);
+        this.parts = new HlsParts(title.source, this::hurry);
         this.trouble = title.new Trouble();
         this.entrance = file.file();
         this.standing = standing(0);
@@ -293,6 +296,7 @@ final class LivePlaylist {
                 ? PlaylistReader.readRunning(title.source, file.file(), content, imports)
                 : PlaylistReader.read(title.source, file.file(), content, imports);
         listsPlaylists = read.isMultivariant();
+        parts.onRead(file.file(), content, read.variables());
         return read;
     }
 
@@ -473,6 +477,9 @@ final class LivePlaylist {
                 taken.getLast().date = isDated ? window.newestDate() : null;
                 title.seams.onTaken(path(), new LiveSeams.Edge(next - 1, window.addedDiscontinuities(), nowMs));
             }
+        }
+        if (!taken.isEmpty()) {
+            track.expectParts(ended ? null : parts.segment(next));
         }
         taken.forEach(one -> past.add(new LivePast.Had(one.number, one.segment.reference(), one.placed, false)));
         if (restarted) {

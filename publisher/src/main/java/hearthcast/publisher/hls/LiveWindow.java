@@ -804,7 +804,7 @@ final class LiveWindow {
                 if (jumps) {
                     seam = Seam.JOINED;
                     isSeam = discontinuous;
-                    sequence = last.sequence + Math.max(1, ahead);
+                    sequence = last.sequence + Math.max(title.parts.mayHaveRunAhead() ? 2 : 1, ahead);
                     count = inStep;
                 }
             }
@@ -822,6 +822,10 @@ final class LiveWindow {
                         ? title.seams.clearance(count, sequence - sourceSequence, length)
                         : 0;
                 fillers = fillersAfter(last, sourceSequence + ahead);
+                if (fillers.isEmpty() && title.parts.mayHaveRunAhead()) {
+                    // Players may have had the last run's parts under the next number.
+                    fillers = fillersAfter(last, sequence + 1);
+                }
                 sequence += fillers.size();
             }
             addedDiscontinuities = count - sourceDiscontinuities;

@@ -3,6 +3,7 @@ package hearthcast.publisher.live;
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles.Placed;
+import hearthcast.publisher.parts.LiveParts;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
@@ -49,6 +50,7 @@ public final class LiveTitle {
     public final LiveFiles files = new LiveFiles();
     public final LiveTimestamps timestamps;
     public final LiveDates dates;
+    public final LiveParts parts;
     public final LiveSeams seams = new LiveSeams();
     final LiveMixing mixing = new LiveMixing(PAST_SEGMENTS);
     public final Consumer<String> notices;
@@ -86,6 +88,7 @@ public final class LiveTitle {
         this.source = source;
         this.timestamps = new LiveTimestamps(source);
         this.notices = notices;
+        this.parts = new LiveParts(notices);
     }
 
     /** Reports why something has to wait, once for each reason. For one thread at a time. */

@@ -4,6 +4,7 @@ import hearthcast.BadInput;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.live.LiveFiles.Placed;
+import hearthcast.publisher.parts.PartSource;
 import hearthcast.publisher.read.Ladder;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;
@@ -254,8 +255,9 @@ public final class LiveTrack {
         for (int i = 0; i < listed.size() && bytes < BYTES_AT_ONCE; i++) {
             Segment segment = listed.get(i);
             boolean newest = i == listed.size() - 1;
+            long wholeBytes = title.parts.wholeBytes(track, sequence + 1 + i);
             // None follows the last before an end or an outage.
-            if (newest && staysBehind && nowMs - newestListedMs < segment.durationMs() * 3L / 2) {
+            if (newest && staysBehind && wholeBytes < 0 && nowMs - newestListedMs < segment.durationMs() * 3L / 2) {
                 break;
             }
             Content content = segment.optional() && !isThere(segment, isLeftOver)
@@ -267,6 +269,7 @@ public final class LiveTrack {
             Segment next = newest ? null : listed.get(i + 1);
             Unfinished.Sequel sequel = () -> next != null && (!isClocked || follows(segment, next, isLeftOver));
             if (content != null
+                    && content.bytes().length != wholeBytes
                     && unfinished.holds(
                             first + i,
                             segment,
@@ -333,6 +336,9 @@ public final class LiveTrack {
         }
         retryMs = Long.MIN_VALUE;
         takenCount++;
+        if (newRun) {
+            title.parts.onRestart(track);
+        }
         List<Ready> own = track == Track.NONE ? findTrack(ready) : ready;
         String ladder = grade == null ? name : grade.ladder();
         Placed shared = known(own.getFirst());
@@ -363,6 +369,11 @@ public final class LiveTrack {
         run = next;
         hasHadSegments = true;
         return taken;
+    }
+
+    /** Tells where the parts are of the segment after those that were just taken. Null if it has none. */
+    public void expectParts(@Nullable PartSource source) {
+        title.parts.expect(track, name, sequence + 1, role == FileRole.SUBTITLES ? null : source);
     }
 
     /** Before it takes any: so many come between another publisher's last segment and its first. */
@@ -495,7 +506,8 @@ public final class LiveTrack {
                 .mapToInt(Placed::size)
                 .average();
         long bytes = meanBytes.isEmpty() ? 1 : Math.max(leastBytes, (long) meanBytes.getAsDouble());
-        return TrackSizes.track(bytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower);
+        return TrackSizes.track(bytes, LiveFiles.MAX_PIECE_BYTES, meanMs, 0, lower)
+                .withPartMs(title.parts.partMs(track));
     }
 
     /** Null if it cannot be read. */
@@ -535,6 +547,15 @@ public final class LiveTrack {
                 title.notices.accept(file.shown() + " never came; players will see a gap");
             }
         }
+        boolean isOnePiece = ready.content != null
+                && placed != null
+                && placed.first().track() == track
+                && placed.first().length() == ready.content.bytes().length;
+        title.parts.onTaken(
+                track,
+                sequence,
+                isOnePiece && ready.content != null ? ready.content.bytes() : null,
+                ready.segment.durationMs());
         if (ready.content == null || (grade == null && !isSound) || hasTimeline) {
             return new Taken(ready, sequence, placed, OptionalLong.empty());
         }

@@ -17,6 +17,7 @@ import hearthcast.server.source.HttpSource.Stat;
 import hearthcast.server.source.SourceAccess;
 import hearthcast.server.source.SourceAccess.Top;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class PackageFiles {
     public static final int MAX_FILE_BYTES = 128 << 20;
 
-    private static final int MAX_MANIFEST_BYTES = 32 << 20;
+    public static final int MAX_MANIFEST_BYTES = 32 << 20;
     private static final int MAX_KEY_BYTES = 4096;
     private static final int AES_KEY_BYTES = 16;
 
@@ -247,6 +249,30 @@ public final class PackageFiles {
             throw new BadInput(file.shown() + ": " + SourceTokens.REFUSAL);
         }
         return new Content(body.bytes(), body.stat(), body.url());
+    }
+
+    /** A segment that is being made, to be closed by the caller. Null if its server does not send it in chunks. */
+    public @Nullable InputStream asItComes(Reference file) {
+        URI url = file.url();
+        return guarded(
+                        file,
+                        () -> url == null
+                                ? Optional.of(local().open(file.path()))
+                                : web.request(
+                                        url, (http, asked) -> Optional.ofNullable(http.asItComes(asked, roleOf(file)))))
+                .orElse(null);
+    }
+
+    /** For a local file, and cheaper than a failure. */
+    public boolean exists(Reference file) {
+        return local().exists(new Found(file.path(), null, ""));
+    }
+
+    /** A fetched part has to be sound or pictures. Text may be a message, and may have a credential that only the next part completes. */
+    public static void checkPart(Reference file, byte[] media) {
+        if (file.url() != null && media.length > 0 && Format.ofContent(media) != Format.CONTAINER) {
+            throw bad(file.where(), file.shown() + ": " + FileRole.SEGMENT.refusal(), null);
+        }
     }
 
     public Content readManifest(Reference manifest) {

@@ -6,6 +6,7 @@ import hearthcast.publisher.read.Locator.Found;
 import hearthcast.server.source.HttpSource.Stat;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -95,6 +96,10 @@ final class PackageFolder {
     /** Unlike its date, this moves whenever the file is written or replaced, and cannot be set back. */
     String changedAt(String path) throws IOException {
         return Files.readAttributes(inside(path), "unix:ctime,ino").toString();
+    }
+
+    InputStream open(String path) throws IOException {
+        return Files.newInputStream(inside(path));
     }
 
     byte[] read(String path, long offset, int length) throws IOException {

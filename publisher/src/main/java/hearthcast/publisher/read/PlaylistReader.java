@@ -114,7 +114,7 @@ public final class PlaylistReader {
     }
 
     /** The whole number that a value starts with, or 0. One that is too large for a long gives the largest. */
-    static long wholeNumber(@Nullable String value) {
+    public static long wholeNumber(@Nullable String value) {
         Matcher number = WHOLE_NUMBER.matcher(value == null ? "" : value);
         return number.lookingAt()
                 ? new BigInteger(number.group(1))
@@ -459,7 +459,7 @@ public final class PlaylistReader {
     }
 
     /** As far as it can be yet. What is wrong with it is refused when its own line is read. */
-    private static String filled(String uri, Map<String, String> values) {
+    public static String filled(String uri, Map<String, String> values) {
         long added = VARIABLE.matcher(uri)
                 .results()
                 .mapToLong(found -> values.getOrDefault(found.group(1), "").length())

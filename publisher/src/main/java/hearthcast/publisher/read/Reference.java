@@ -29,7 +29,7 @@ public record Reference(
         boolean isSealed,
         @Nullable Lock lock,
         String where) {
-    static final long WHOLE = -1;
+    public static final long WHOLE = -1;
 
     public enum Kind {
         PLAYLIST,

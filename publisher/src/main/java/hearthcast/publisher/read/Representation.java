@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,6 +51,11 @@ public final class Representation {
             long number, long time, long duration, @Nullable Element url) {
         public long end() {
             return time + duration;
+        }
+
+        /** The one that would follow it, from this time on. */
+        public Slot next(long start) {
+            return new Slot(number + 1, start, duration, null);
         }
     }
 
@@ -394,14 +400,41 @@ public final class Representation {
 
     /** Whether its files appear before they are whole, as for low latency, and no listing tells when they are. */
     public boolean hasOpenFiles() {
+        return mpd.isDynamic() && availability("availabilityTimeComplete").matches("false|0") && isOpenEnded();
+    }
+
+    /** Whether its sound or pictures can be read while they are made (DASH-IF's low-latency modes). */
+    public boolean isChunked() {
+        String complete = availability("availabilityTimeComplete");
+        boolean isEarly = complete.isEmpty() ? availabilityOffsetS() > 0 : complete.matches("false|0");
+        return isEarly && mpd.isDynamic() && varies(template()) && isPlayed() && !isSealed;
+    }
+
+    /** How long before its end a segment may be asked for; 0 unless the manifest gives a finite time. */
+    public double availabilityOffsetS() {
+        double seconds = PlaylistReader.number(availability("availabilityTimeOffset"));
+        return Double.isNaN(seconds) ? 0 : seconds;
+    }
+
+    private String availability(String name) {
         List<Element> stating = Stream.concat(
                         addressing.stream(),
                         levels().stream().flatMap(level -> Xml.children(level, "BaseURL").stream()))
                 .toList();
-        return mpd.isDynamic()
-                && String.valueOf(Xml.attribute(stating, "availabilityTimeComplete"))
-                        .matches("false|0")
-                && isOpenEnded();
+        return Objects.toString(Xml.attribute(stating, name), "");
+    }
+
+    /** The files that its template gives segments. Unlike the manifest's elements, any thread may use the result. */
+    public Function<Slot, Reference> names() {
+        String template = Objects.requireNonNull(template());
+        String ownId = element().getAttribute("id");
+        long bandwidth = bandwidth();
+        Locator locator = mpd.locator();
+        return slot -> {
+            String uri = MpdTemplates.fill(template, ownId, () -> bandwidth, slot.number, slot.time);
+            Found file = locator.locate(query.isEmpty() ? uri : Uris.withQuery(uri, query), Kind.SEGMENT, false);
+            return Reference.whole(Kind.SEGMENT, file.path(), file.url(), "").as(FileRole.SEGMENT);
+        };
     }
 
     public Address file() {

@@ -2,10 +2,14 @@ package hearthcast.publisher.upload;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Role;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Publication;
+import hearthcast.client.directory.ServerSettings;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -128,6 +132,22 @@ final class ClusterCatalogue implements EditionCatalogue {
             coded.add(begun.nonce());
         }
         return begun.withParity(parity);
+    }
+
+    /** A scheduler before 0.7.0 would pack such a title otherwise than control, so each has to answer. Origins only lack the routes. */
+    @Override
+    public boolean takesParts() throws IOException {
+        ServerSettings settings = listing().settings();
+        List<Server> asked = settings.spec().servers().stream()
+                .filter(server -> server.role() != Role.LEDGER)
+                .toList();
+        try (AdminClient client = AdminClient.operator(cluster)) {
+            ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, asked, SURVEY_TIMEOUT);
+            return survey.answers().values().stream().allMatch(server -> server.has(ServerStatus.TAKES_PARITY))
+                    && survey.failures().keySet().stream()
+                            .allMatch(server -> server.role() == Role.ORIGIN
+                                    || (server.role() == Role.CONTROL && settings.hasStamps()));
+        }
     }
 
     boolean hasParity(int title) {

@@ -53,6 +53,11 @@ final class ClusterStore implements EditionStore {
     }
 
     @Override
+    public void putParts(SequencedMap<Long, byte[]> parts) throws IOException {
+        origins.putParts(sign(parts));
+    }
+
+    @Override
     public void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
             throws IOException {
         List<Segment> signed = lessResumed(sign(segments), trouble);

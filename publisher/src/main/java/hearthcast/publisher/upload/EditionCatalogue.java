@@ -27,6 +27,11 @@ public interface EditionCatalogue {
         return begun;
     }
 
+    /** Whether a live edition may be listed with parts. It may take seconds to tell. */
+    default boolean takesParts() throws IOException {
+        return false;
+    }
+
     /** The edition that this name leads to. */
     @Nullable
     Title current(String name) throws IOException;

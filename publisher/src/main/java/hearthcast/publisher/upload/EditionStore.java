@@ -40,6 +40,11 @@ public interface EditionStore {
         put(segments, 0);
     }
 
+    /** Signs live parts, and gives them to an origin, which keeps them only for a while. See {@link EditionCatalogue#takesParts}. */
+    default void putParts(SequencedMap<Long, byte[]> parts) throws IOException {
+        throw new BadInput("this destination takes no parts");
+    }
+
     /** Signs those of the contents that have a location, where they are to stay. */
     default List<SourceLink> signLinks(Map<Long, byte[]> segments, Map<Long, Location> locations) {
         throw new BadInput("this destination cannot serve titles in place");

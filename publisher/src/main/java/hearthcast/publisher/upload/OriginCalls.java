@@ -273,7 +273,7 @@ final class OriginCalls {
                 .orElseThrow(() -> new IOException(name + " has left the cluster"));
     }
 
-    private List<Server> candidates(List<Server> among) {
+    List<Server> candidates(List<Server> among) {
         List<Server> usable =
                 among.stream().filter(origin -> !watch.isDown(origin)).toList();
         return usable.isEmpty() ? among : usable;

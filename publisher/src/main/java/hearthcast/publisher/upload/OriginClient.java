@@ -79,6 +79,7 @@ public final class OriginClient implements AutoCloseable {
     private final OriginCalls calls;
     private final OriginFence fence;
     private final OriginLinks links;
+    private final PartUploads parts;
     private final Spool spool;
     private final SecondCopies secondCopies;
     private final Headway headway = new Headway(System::nanoTime);
@@ -93,6 +94,7 @@ public final class OriginClient implements AutoCloseable {
         calls = new OriginCalls(watch, headway);
         fence = new OriginFence(watch, calls);
         links = new OriginLinks(calls, headway);
+        parts = new PartUploads(watch);
         spool = new Spool(cluster.path().resolve(SPOOL), Runtime.getRuntime().maxMemory() / 4);
         secondCopies = new SecondCopies(watch, spool);
     }
@@ -189,6 +191,11 @@ public final class OriginClient implements AutoCloseable {
             }
         }
         runs.onTaken(inReach.keySet());
+    }
+
+    /** On return one of their edition's keepers has these live parts, in memory. */
+    public void putParts(List<Segment> signed) throws IOException {
+        parts.send(calls.candidates(calls.keepers(titleOf(signed))), SegmentCodec.encode(signed));
     }
 
     /** Whether no index of a live edition can come back, from the spool or with a keeper that is away. */

@@ -41,6 +41,8 @@ public final class Cdn implements AutoCloseable {
     /** A publisher asks for all its renditions at once, and a connection that finds the queue full waits for seconds. */
     private static final int BACKLOG = 1_024;
 
+    private static final String CHUNKED = "Transfer-Encoding: chunked";
+
     public final List<Ask> asked = new CopyOnWriteArrayList<>();
     public volatile Function<Ask, Reply> script = _ -> status(404);
 
@@ -60,6 +62,10 @@ public final class Cdn implements AutoCloseable {
 
     public static Reply ok(byte[] body) {
         return new Reply(200, new String(body, ISO_8859_1), List.of(), 0, ISO_8859_1);
+    }
+
+    public static Reply chunked(byte[] body) {
+        return new Reply(200, new String(body, ISO_8859_1), List.of(CHUNKED), 0, ISO_8859_1);
     }
 
     /** Bytes that are no text, and so can pass for sound or pictures. */
@@ -117,7 +123,8 @@ public final class Cdn implements AutoCloseable {
         exchange.getResponseHeaders()
                 .add("Connection", "close"); // Or else Nagle's algorithm holds each body for 40 ms.
         try (exchange) {
-            exchange.sendResponseHeaders(reply.status, body.length == 0 ? -1 : body.length);
+            exchange.sendResponseHeaders(
+                    reply.status, reply.headers.contains(CHUNKED) ? 0 : body.length == 0 ? -1 : body.length);
             for (int at = 0, step = reply.dripMs > 0 ? 1 : body.length; at < body.length; at += step) {
                 exchange.getResponseBody().write(body, at, step);
                 exchange.getResponseBody().flush();
