@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import java.nio.file.attribute.FileTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -219,7 +220,10 @@ class AutoStreamTest {
         stream.start(cluster, "tv", 1_000_000);
         stream.poll(cluster, 1_000_000);
         list(0, 104, n -> "#EXTINF:1,\n" + (111 - n) + ".seg");
+        // A newest file that is older than its playlist and than the one before it is held back for a moment.
+        Files.setLastModifiedTime(folder.resolve("v0/4.seg"), FileTime.fromMillis(1000));
         stream.poll(cluster, 1_001_000);
+        stream.poll(cluster, 1_001_500);
         for (int rung = 0; rung < 2; rung++) {
             list(rung, 0, n -> "#EXTINF:1,\n" + (n + 2 * SEGMENTS) + ".seg");
         }

@@ -27,7 +27,7 @@ final class FollowingPlayer {
 
     static String get(MemoryCluster cluster, String url) throws Exception {
         HttpResponse<byte[]> answer = cluster.get("tv/" + url);
-        assertThat(answer.statusCode()).as(url).isEqualTo(200);
+        assertThat(answer.statusCode()).as("%s: %s", url, new String(answer.body(), UTF_8)).isEqualTo(200);
         return new String(answer.body(), UTF_8);
     }
 
