@@ -1,5 +1,9 @@
 package hearthcast.box.playback;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import hearthcast.server.format.Shape;
+import hearthcast.server.format.SealedSizes;
 import static hearthcast.server.source.Cdn.ok;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +24,7 @@ class MessagesTest extends CdnStage {
     MessagesTest() throws IOException {}
 
     @ParameterizedTest
-    @CsvSource({"false, 32, false", "true, 128, false", "false, 192, true", "false, 1024, true"})
+    @CsvSource({"false, 32, false", "true, 128, false", "false, 192, true", "false, 1024, true", "false, 6000, true", "false, 6000, false"})
     void oneThatLooksLikeCiphertextIsToldByItsSize(boolean isLatin, int size, boolean sizesVary) throws Exception {
         byte[] message = Arrays.copyOf(isLatin ? "Accès refusé. ".repeat(20).getBytes(ISO_8859_1) : sealed(40), size);
         cdn.script = ask -> switch (ask.name()) {
@@ -41,6 +45,20 @@ class MessagesTest extends CdnStage {
     @CsvSource({"5, true", "21, true", "5, false"})
     void soIsOneOfASizeThatASegmentCanHave(int packets, boolean sizesVary) throws Exception {
         oneThatLooksLikeCiphertextIsToldByItsSize(false, sealed(packets).length, sizesVary);
+    }
+
+    /** The first is among the answers that the rendition is known by, and passes. */
+    @Test
+    void aLongOneDoesNotVouchForLaterOnes() {
+        SealedSizes sizes = new SealedSizes();
+        Shape shape = Shape.of(sealed(40), 6000, true);
+        sizes.note(shape, 6000, 2000);
+        IntStream.range(500, 504).forEach(packets -> sizes.note(shape, sealed(packets).length, 2000));
+
+        assertThat(sizes.allow(shape, 1024, 2000, false)).isFalse();
+        assertThat(sizes.allow(shape, 6000, 2000, false)).isFalse();
+        assertThat(sizes.allow(shape, sealed(40).length, 2000, false)).as("a still picture").isTrue();
+        assertThat(sizes.allow(shape, 64_000, 2000, false)).as("another container").isTrue();
     }
 
     /** ffmpeg puts two seconds of silence in 14 packets. */

@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import java.util.stream.IntStream;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -372,6 +373,24 @@ class StandbyTest extends ChannelStage {
                 .anyMatch(notice -> notice.startsWith("900-1.m4s grew after it was listed, so some homes may lack"));
         assertThat(cluster.text("tv/900-1.m4s")).isEqualTo("a 900 1+");
         assertThat(track(2).values()).contains("a 900 4+");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aPackagerWhoseFilesAlwaysGrowLateSoonLosesNoEnd(int segmentsLate) throws Exception {
+        encoder.window = 6;
+        start(encoder, "top.m3u8", false);
+        for (int segment = 0; segment < 24; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            pass(SEGMENT_MS / 2);
+            if (segment >= segmentsLate) {
+                grow("900-" + (segment - segmentsLate) + ".m4s");
+            }
+            pass(SEGMENT_MS / 2);
+        }
+
+        assertThat(track(2).values())
+                .containsAll(IntStream.range(14, 21).mapToObj(n -> "a 900 " + n + "+").toList());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hearthcast.publisher.live;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles.Placed;
@@ -61,6 +62,9 @@ public final class LiveTitle {
 
     /** Set as each further segment is read, which may be long before the rest of its batch is, and it is taken. */
     public final AtomicBoolean hasReadOn = new AtomicBoolean();
+
+    /** How many segments all its tracks stay behind, once waiting for one has not helped. Rungs have to stay in step. */
+    final AtomicInteger behind = new AtomicInteger();
 
     /** Whether its source has given an older playlist between two newer ones. */
     public volatile boolean hasMirrors;

@@ -45,6 +45,9 @@ public final class LiveTrack {
     private static final int REMEMBERED = 32;
     private static final int LOOK_AHEAD = 3;
 
+    /** No file waits for more later ones. A window may be no longer. */
+    private static final int MOST_BEHIND = 3;
+
     /** After a look that led to nothing being taken, unless it only found that a file is not there yet. */
     private static final long RETRY_MS = 100;
 
@@ -83,6 +86,9 @@ public final class LiveTrack {
 
         private @Nullable Stat checked;
         private boolean rechecked;
+
+        /** How many later segments it was to wait for. */
+        private int waitedFor;
         public final OptionalLong timestampMs;
 
         private Taken(Ready ready, int sequence, @Nullable Placed placed, OptionalLong timestampMs) {
@@ -256,8 +262,9 @@ public final class LiveTrack {
             Segment segment = listed.get(i);
             boolean newest = i == listed.size() - 1;
             long wholeBytes = title.parts.wholeBytes(track, sequence + 1 + i);
+            int waitsFor = wholeBytes < 0 ? behind() - (listed.size() - 1 - i) : 0;
             // None follows the last before an end or an outage.
-            if (newest && staysBehind && wholeBytes < 0 && nowMs - newestListedMs < segment.durationMs() * 3L / 2) {
+            if (waitsFor > 0 && nowMs - newestListedMs < segment.durationMs() * (2L * waitsFor + 1) / 2) {
                 break;
             }
             Content content = segment.optional() && !isThere(segment, isLeftOver)
@@ -320,6 +327,11 @@ public final class LiveTrack {
         return trouble.last() != null;
     }
 
+    /** How many later segments each waits for. An MPD's players follow the clock, and have only three in hand. */
+    private int behind() {
+        return Math.max(staysBehind ? 1 : 0, Math.min(title.behind.get(), hasTimeline ? MOST_BEHIND - 1 : MOST_BEHIND));
+    }
+
     private boolean mayPass() {
         return trouble.last() instanceof UncheckedIOException || isDenied();
     }
@@ -362,6 +374,7 @@ public final class LiveTrack {
             sequence = at - 1;
         }
         List<Taken> taken = own.stream().map(this::take).toList();
+        taken.forEach(one -> one.waitedFor = behind());
         taken.forEach(one -> next.put(one.number, one));
         while (next.size() > REMEMBERED) {
             next.pollFirstEntry();
@@ -599,10 +612,15 @@ public final class LiveTrack {
         }
         title.files.grow(placed, content.bytes(), !title.isOnlyRung(track));
         taken.stat = content.stat();
-        title.notices.accept(file.shown() + " grew after it was listed, so some homes may lack its end. "
-                + (staysBehind ? "Waiting for the next did not help" : "Later files wait until the next is listed")
-                + "; have the packager list a file only once it is whole.");
+        if (taken.waitedFor > 0) {
+            title.behind.accumulateAndGet(Math.min(taken.waitedFor + 1, MOST_BEHIND), Math::max);
+        }
         staysBehind = true;
+        title.notices.accept(file.shown() + " grew after it was listed, so some homes may lack its end. "
+                + (taken.waitedFor == behind()
+                        ? "Waiting did not help"
+                        : "Later files wait until " + (behind() == 1 ? "the next is" : behind() + " more are") + " listed")
+                + "; have the packager list a file only once it is whole.");
         return true;
     }
 

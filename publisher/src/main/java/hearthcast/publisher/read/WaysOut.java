@@ -75,6 +75,15 @@ final class WaysOut {
         tell("The steering " + loss + ".");
     }
 
+    /** Whether a playlist keeps its steering server. That may clone a pathway onto another host, where nothing is verified. */
+    boolean keepsSteering() {
+        if (source != null) {
+            source.tell("Players do not get EXT-X-CONTENT-STEERING, whose server could lead them off the gateway;"
+                    + " give a CDN to `set --fallback`.");
+        }
+        return source == null;
+    }
+
     /** How a player reaches at the source something that playing does not need. Null if the link is to be left out. */
     @Nullable
     String link(String uri) {

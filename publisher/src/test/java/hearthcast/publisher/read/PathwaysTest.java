@@ -52,10 +52,19 @@ class PathwaysTest {
     }
 
     @Test
-    void onePathwayOrNoSteeringIsPublished() {
+    void onePathwayIsPublishedWithoutTheServerThatCouldCloneIt() {
         serve(STEERING, ",PATHWAY-ID=\"east\"", ",PATHWAY-ID=\"east\"");
-        assertThat(new Edition(input(Flag.PUBLIC_URLS)).notices()).isEmpty();
 
+        assertThat(new Edition(input(Flag.PUBLIC_URLS)).notices())
+                .singleElement()
+                .asString()
+                .contains("EXT-X-CONTENT-STEERING", "--fallback");
+        Presentation read = new PackageFiles(input(Flag.PUBLIC_URLS), false).readTops().getFirst();
+        assertThat(read.texts().values()).noneMatch(text -> text.contains("steer.example"));
+    }
+
+    @Test
+    void pathwaysWithoutSteeringArePublished() {
         serve("", ",PATHWAY-ID=\"east\"", ",PATHWAY-ID=\"west\"");
         assertThat(new Edition(input(Flag.PUBLIC_URLS)).notices()).isEmpty();
     }

@@ -8,8 +8,11 @@ import java.util.Set;
  * that looks like ciphertext is out of place among them if no segment of its duration can have its size. Thread-safe.
  */
 public final class SealedSizes {
-    /** Messages are shorter. A longer file that fits no packets is more likely still being written. */
+    /** Most messages are shorter. A longer file is taken for one only if it fits no packets, and is too small as well. */
     private static final int MESSAGE_BYTES = 4096;
+
+    /** A longer file is no message. */
+    private static final int LONG_MESSAGE_BYTES = 64 << 10;
 
     /** Packed audio's timestamp and one frame, padded. Every other container needs more. */
     private static final int LEAST_MEDIA_BYTES = 96;
@@ -28,7 +31,12 @@ public final class SealedSizes {
 
     private final Set<Long> ofPackets = new HashSet<>();
     private int noted;
-    private boolean hasOthers;
+    private long fitting;
+
+    /** Those that fit no packets, and may be messages or not. */
+    private long odd;
+
+    private boolean hasLongOthers;
     private double leastBytesPerMs = Double.MAX_VALUE;
     private int longestMs;
 
@@ -38,8 +46,12 @@ public final class SealedSizes {
             return;
         }
         if (size > Integer.MAX_VALUE || !Aes128.mayHoldPackets((int) size)) {
-            hasOthers = true;
-        } else if (ofPackets.size() < SURE_SIZES) {
+            hasLongOthers |= size >= LONG_MESSAGE_BYTES;
+            odd++;
+            return;
+        }
+        fitting++;
+        if (ofPackets.size() < SURE_SIZES) {
             ofPackets.add(size);
         }
         if (durationMs > 0) {
@@ -51,8 +63,16 @@ public final class SealedSizes {
 
     /** {@code isSound} is whether its manifest says that the rendition has no pictures. */
     public synchronized boolean allow(Shape shape, long size, int durationMs, boolean isSound) {
-        if (!shape.isSealed() || !shape.format().isUnframed() || size >= MESSAGE_BYTES) {
+        if (!shape.isSealed() || !shape.format().isUnframed() || size >= LONG_MESSAGE_BYTES) {
             return true;
+        }
+        // A few messages must not make it pass for a rendition of another container.
+        boolean hasOthers = hasLongOthers || odd * SURE_SIZES > fitting;
+        if (size >= MESSAGE_BYTES) {
+            return hasOthers
+                    || noted < SURE_SIZES
+                    || Aes128.mayHoldPackets((int) size)
+                    || lasts(size, durationMs, isSound);
         }
         // Other containers need only a few bytes for a still picture.
         if (noted == SURE_SIZES && !hasOthers && !lasts(size, durationMs, isSound)) {
