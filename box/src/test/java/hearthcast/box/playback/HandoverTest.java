@@ -1,5 +1,8 @@
 package hearthcast.box.playback;
 
+import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,7 +43,7 @@ class HandoverTest extends ChannelStage {
 
     private static final String[] BEFORE_THE_LEAP = {"a 900 0", "a 900 1", "a 900 2", "a 900 3", "a 900 4", "a 900 5"};
 
-    private final LiveEnv env = new LiveEnv(() -> START.plusMillis(nowMs), Runnable::run);
+    private LiveEnv env = new LiveEnv(() -> START.plusMillis(nowMs), Runnable::run);
 
     /** A segment's count of discontinuities, and its bytes. */
     private record Seen(long discontinuities, String content) {}
@@ -527,7 +530,7 @@ class HandoverTest extends ChannelStage {
 
         assertThat(states).containsEntry(channel, State.ENDED);
         assertThat(index(leapt).hasEnded()).isTrue();
-        assertThat(contents()).startsWith(BEFORE_THE_LEAP).containsSequence("a 900 5", "b 900 39", "b 900 40");
+        assertThat(contents()).isEqualTo(bothEncoders(isRestarted ? 41 : 40));
         assertThat(current().id()).as("nothing is sent again").isEqualTo(leapt.id());
     }
 
@@ -537,18 +540,15 @@ class HandoverTest extends ChannelStage {
         leaveAGap();
         Title recorded = current();
         encoder.end(HIGH, LOW);
-        LiveChannel channel = beginARemake();
+        beginARerun();
         switch (why) {
             case "origins fail" -> cluster.failsToStore = key -> SegmentKey.sequence(key) == 20;
             case "a file is gone" -> Files.delete(encoder.folder.resolve("900-39.m4s"));
             default -> encoder.segment(0, HIGH, LOW);
         }
 
-        for (long untilMs = nowMs + 70_000; nowMs < untilMs; nowMs += 1000) {
-            var _ = catchThrowableOfType(IOException.class, () -> channel.poll(nowMs));
-        }
+        assertThatThrownBy(() -> pass(70_000)).isInstanceOf(UncheckedIOException.class);
 
-        assertThat(channel.poll(nowMs)).isEqualTo(State.ENDED);
         assertThat(current().id()).isEqualTo(recorded.id());
         assertThat(SegmentKey.title(cluster.stored.lastKey())).isEqualTo(recorded.id());
     }
@@ -622,12 +622,10 @@ class HandoverTest extends ChannelStage {
         }
         Title recorded = current();
         encoder.end(HIGH, LOW);
-        beginARemake();
-        pass(20_000);
+        beginARerun();
 
-        assertThat(states).containsEntry(running.getLast(), State.ENDED);
+        assertThatThrownBy(() -> pass(20_000)).hasMessageContaining("stays as it is");
         assertThat(current().id()).isEqualTo(recorded.id());
-        assertThat(notices.getLast()).contains("stays as it is");
     }
 
     @Test
@@ -639,17 +637,35 @@ class HandoverTest extends ChannelStage {
         pass(20_000);
 
         assertThat(index(current()).hasEnded()).isTrue();
-        assertThat(contents()).startsWith(BEFORE_THE_LEAP).endsWith("b 900 39", "b 900 40");
+        assertThat(contents()).isEqualTo(bothEncoders(40));
     }
 
     @Test
-    void aRemakeOutwaitsADeadRungOfLongSegments() throws Exception {
+    void aRerunFillsAGapThoughAnEarlierOneDiedAtIt() throws Exception {
+        leaveAGap();
+        Title recorded = current();
+        encoder.end(HIGH, LOW);
+        beginARerun();
+        pass(SEGMENT_MS);
+        assertThat(SegmentKey.title(cluster.stored.lastKey())).isGreaterThan(recorded.id());
+        assertThat(current().id()).isEqualTo(recorded.id());
+
+        beginARerun();
+        pass(10_000);
+
+        assertThat(states).containsEntry(running.getLast(), State.ENDED);
+        assertThat(contents())
+                .isEqualTo(IntStream.rangeClosed(0, 40).mapToObj(n -> "a 900 " + n).toList());
+    }
+
+    @Test
+    void aRerunOutwaitsADeadRungOfLongSegments() throws Exception {
         leaveAGap();
         encoder.segment(41, HIGH);
         encoder.write(
                 "900.m3u8", Files.readString(encoder.folder.resolve("900.m3u8")).replace("2,\n900-41", "8,\n900-41"));
         encoder.end(HIGH);
-        beginARemake();
+        beginARerun();
         pass(70_000);
 
         assertThat(window(current(), HIGH)).containsEntry(2L, seen("a", 2));
@@ -668,17 +684,17 @@ class HandoverTest extends ChannelStage {
     }
 
     /** Once the event has ended. */
-    private LiveChannel beginARemake() throws IOException {
+    private void beginARerun() throws IOException {
         while (!index(current()).hasEnded()) {
             pass(STEP_MS);
         }
         running.clear();
+        notices.clear();
         LiveChannel again = publisher(encoder, "top.m3u8", false);
-        while (states.get(again) != State.PUBLISHING) {
+        while (notices.stream().noneMatch(notice -> notice.contains("recording lacks some"))) {
             assertThat(states.get(again)).isNotEqualTo(State.ENDED);
             pass(STEP_MS);
         }
-        return again;
     }
 
     /** What a new player gets of the top rung. */
@@ -693,14 +709,27 @@ class HandoverTest extends ChannelStage {
         return contents;
     }
 
-    /** Onto encoder b, which lists all of it. */
+    private static List<String> bothEncoders(int last) {
+        return Stream.concat(
+                        Stream.of(BEFORE_THE_LEAP),
+                        IntStream.rangeClosed(0, last).mapToObj(n -> "b 900 " + n))
+                .toList();
+    }
+
+    /** Onto encoder b, which has made 40 segments meanwhile. The calendar of its publisher is behind by as much. */
     private LiveChannel leapInAnEvent(String manifest) throws IOException {
+        cluster.clocks = () -> Map.of(0, nowMs);
         encoder.window = 100;
         onAir(encoder, manifest, 6);
         running.clear();
         cluster.crashedUnder = 0;
-        encoder = encoder("b", 40);
+        encoder = encoder("b", 0);
         encoder.window = 100;
+        for (int segment = 0; segment < 40; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        nowMs += 39 * SEGMENT_MS;
+        env = new LiveEnv(() -> START.plusMillis(nowMs - 39 * SEGMENT_MS), Runnable::run);
         LiveChannel channel = publisher(encoder, manifest, false);
         encode(39, HIGH, LOW);
         encode(40, HIGH, LOW);

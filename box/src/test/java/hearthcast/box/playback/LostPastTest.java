@@ -1,5 +1,12 @@
 package hearthcast.box.playback;
 
+import hearthcast.server.source.Cdn;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,9 +31,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The origins lose some of an event's past as it ends, or as its publisher dies. */
+/** The origins lose some of an event's past while it runs, as it ends, or as its publisher dies. */
 class LostPastTest extends ChannelStage {
-    private final LiveEnv env = new LiveEnv(() -> Instant.ofEpochMilli(1_000_000 + nowMs), Runnable::run);
+    private static final Instant START = Instant.parse("2026-01-01T00:00:02Z");
+
+    private LiveEnv env = new LiveEnv(() -> START.plusMillis(nowMs), Runnable::run);
+    private String manifest = "top.m3u8";
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -101,6 +111,255 @@ class LostPastTest extends ChannelStage {
         assertThat(cluster.current("tv").id()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, 20", "top.m3u8, 0", "top.mpd, 20", "top.mpd, 0"})
+    void whatIsLostWithNoOtherSignIsSentAgainAtTheLatestBeforeTheEnd(String entry, int more) throws Exception {
+        manifest = entry;
+        onAir(10);
+        cluster.stored.keySet().removeIf(key -> isMedia(key) && SegmentKey.sequence(key) % 3 == 1);
+
+        air(10, 10 + more);
+        if (more == 0) {
+            encoder.end(HIGH, LOW);
+            pass(5_000);
+        }
+
+        assertThat(played()).isEqualTo(moments("a", 0, 10 + more));
+        assertThat(cluster.current("tv").id()).isZero();
+    }
+
+    @Test
+    void soIsAPageThoughTheEncoderStandsStill() throws Exception {
+        encoder.tags = "#EXT-X-VENDOR:" + "x".repeat(9_000) + "\n";
+        onAir(50);
+        assertThat(index().pages().texts()).isNotEmpty();
+        cluster.stored.keySet().removeIf(key -> SegmentKey.track(key) == TrackLayout.ASSET_TRACK);
+
+        pass(25_000);
+
+        assertThat(played()).isEqualTo(moments("a", 0, 50));
+    }
+
+    @Test
+    void aStandbyThatHasReadThePagesNeedsNoOriginForThem() throws Exception {
+        encoder.tags = "#EXT-X-VENDOR:" + "x".repeat(9_000) + "\n";
+        LiveChannel first = onAir(50);
+        publisher(encoder, true);
+        air(50, 51);
+        cluster.stored.keySet().removeIf(key -> SegmentKey.track(key) == TrackLayout.ASSET_TRACK);
+        running.remove(first);
+
+        air(51, 55);
+
+        assertThat(played()).isEqualTo(moments("a", 0, 55));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"top.m3u8", "top.mpd"})
+    void aStandbyKeepsAPastThatIsOnlyOutOfReach(String entry) throws Exception {
+        manifest = entry;
+        LiveChannel first = onAir(3);
+        ScriptedEncoder late = other();
+        publisher(late, true);
+        late.window = 2;
+        for (int segment = 3; segment < 30; segment++) {
+            if (segment == 21) {
+                running.remove(first);
+                cluster.isOutOfSight = key -> SegmentKey.title(key) == 0;
+                late.window = 12;
+            }
+            late.segment(segment, HIGH, LOW);
+            encode(segment, HIGH, LOW);
+        }
+        cluster.isOutOfSight = null;
+
+        assertThat(played()).startsWith(moments("a", 0, 18).toArray(String[]::new));
+        assertThat(played().stream().map(content -> Integer.valueOf(content.split(" ", -1)[2])))
+                .containsAll(IntStream.range(0, 30).boxed().toList());
+    }
+
+    @Test
+    void aSegmentThatWasPromisedUnderAnotherNameIsSentAgain() throws Exception {
+        onAir(6);
+        running.clear();
+        cluster.crashedUnder = 0;
+        encoder = other();
+        for (int segment = 0; segment < 8; segment++, nowMs += SEGMENT_MS) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        publisher(encoder, false);
+        air(8, 12);
+        List<String> before = played();
+        assertThat(cluster.text("tv/900.m3u8")).containsPattern("hearthcast-[0-9]+-[0-9]+-900-1.m4s");
+        cluster.stored.keySet().removeIf(key -> isMedia(key) && SegmentKey.title(key) == 1);
+        cluster.crashedUnder = 1;
+
+        encoder.segment(12, HIGH, LOW);
+        outlast(10_000);
+        cluster.restartGateway();
+
+        assertThat(played()).startsWith(before.toArray(String[]::new));
+    }
+
+    @Test
+    void anOutageOfTheSourceCostsNoFile() throws Exception {
+        try (Cdn cdn = new Cdn()) {
+            AtomicBoolean refuses = serve(cdn);
+            fetcher(cdn, false);
+            air(1, 6);
+            loseTheMedia(refuses);
+            encoder.segment(6, HIGH, LOW);
+            outlast(60_000);
+
+            refuses.set(false);
+            air(7, 12);
+
+            assertThat(contents()).hasSize(12);
+        }
+    }
+
+    @Test
+    void twoPublishersDoNotFightOverAnEndThatWaitsInVain() throws Exception {
+        try (Cdn cdn = new Cdn()) {
+            AtomicBoolean refuses = serve(cdn);
+            fetcher(cdn, false);
+            air(1, 6);
+            loseTheMedia(refuses);
+            encoder.segment(6, HIGH, LOW);
+            outlast(5_000);
+            fetcher(cdn, true);
+            air(7, 9);
+
+            encoder.end(HIGH, LOW);
+            pass(40_000);
+
+            assertThat(states.values()).containsOnly(State.ENDED);
+            assertThat(notices).noneMatch(notice -> notice.contains("taking over"));
+            assertThat(notices).anyMatch(notice -> notice.startsWith("12 listed segments are on no origin"));
+        }
+    }
+
+    @Test
+    void rangesThatWereSentAgainStayThroughATakeover() throws Exception {
+        manifest = "one.m3u8";
+        publisher(encoder, false);
+        for (int segment = 0; segment < 8; segment++) {
+            if (segment == 4) {
+                cluster.stored.keySet().removeIf(LostPastTest::isMedia);
+                cluster.crashedUnder = 0;
+            }
+            listRanges(encoder, "a", segment + 1);
+            outlast(SEGMENT_MS);
+        }
+        running.clear();
+        ScriptedEncoder next = other();
+        publisher(next, true);
+        for (int segment = 8; segment < 13; segment++) {
+            listRanges(next, "b", segment + 1);
+            pass(SEGMENT_MS);
+        }
+
+        assertThat(cluster.text("tv/one.m3u8")).contains("DISCONTINUITY\n#EXTINF:2,\n#EXT-X-BYTERANGE:4@32\n").doesNotContain("GAP");
+        assertThat(cluster.text("tv/one.ts")).startsWith("a00;a01;a02;a03;a04;a05;a06;a07;");
+    }
+
+    /** An index is dated by a publisher whose calendar is right. Its successor's is not, and neither is any origin's. */
+    @ParameterizedTest
+    @CsvSource({"-30, false", "30, false", "-30, true", "30, true", "3600, false"})
+    void noCalendarDecidesHowMuchOfAnotherEncoderIsRecorded(int aheadS, boolean standby) throws Exception {
+        cluster.clocks = () -> Map.of(0, nowMs - 777_000, 1, nowMs + 555_000);
+        ScriptedEncoder next = other();
+        onAir(20);
+        running.clear();
+        nowMs -= SEGMENT_MS;
+        for (int segment = 0; segment < 30; segment++) {
+            next.segment(segment, HIGH, LOW);
+            nowMs += segment < 20 ? 0 : SEGMENT_MS;
+        }
+        cluster.crashedUnder = 0;
+        cluster.clocks = () -> Map.of(1, nowMs + 555_000);
+        encoder = next;
+        env = new LiveEnv(() -> START.plusMillis(nowMs).plusSeconds(aheadS), Runnable::run);
+
+        publisher(encoder, standby);
+        pass(SEGMENT_MS);
+        air(30, 40);
+
+        List<String> played = new ArrayList<>(played());
+        played.remove("b 900 19"); // Two encoders may both have the moment of a takeover.
+        assertThat(played)
+                .isEqualTo(Stream.concat(moments("a", 0, 20).stream(), moments("b", 20, 40).stream())
+                        .toList());
+    }
+
+    private static void listRanges(ScriptedEncoder source, String run, int count) throws IOException {
+        StringBuilder file = new StringBuilder();
+        StringBuilder text = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n");
+        for (int n = 0; n < count; n++) {
+            file.append("%s%02d;".formatted(run, n));
+            text.append("#EXTINF:2,\n#EXT-X-BYTERANGE:4@%d\none.ts\n".formatted(4 * n));
+        }
+        source.write("one.ts", file.toString());
+        source.write("one.m3u8", text.toString());
+    }
+
+    /** The encoder's files. While the result is set, it fails the first six segments. */
+    private AtomicBoolean serve(Cdn cdn) throws IOException {
+        AtomicBoolean refuses = new AtomicBoolean();
+        encoder.window = 100;
+        encoder.isEvent = true;
+        encoder.segment(0, HIGH, LOW);
+        cdn.script = ask -> {
+            try {
+                return ask.name().endsWith(".m3u8")
+                        ? Cdn.ok(Files.readString(encoder.folder.resolve(ask.name())))
+                        : refuses.get() && ask.name().matches(".*-[0-5].m4s")
+                                ? Cdn.status(503)
+                                : Cdn.ok(Cdn.media(ask.name()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        return refuses;
+    }
+
+    private void fetcher(Cdn cdn, boolean standby) throws IOException {
+        Input input = new Input(List.of(cdn.url("/top.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS);
+        running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
+        pass(SEGMENT_MS);
+    }
+
+    private void loseTheMedia(AtomicBoolean refuses) {
+        refuses.set(true);
+        cluster.stored.keySet().removeIf(LostPastTest::isMedia);
+        cluster.crashedUnder = 0;
+    }
+
+    private static boolean isMedia(long key) {
+        return SegmentKey.track(key) >= TrackLayout.FIRST_MEDIA_TRACK && SegmentKey.track(key) < TrackLayout.DELTA_TRACK;
+    }
+
+    private ScriptedEncoder other() throws IOException {
+        ScriptedEncoder other = new ScriptedEncoder(folder.resolve("b"), "b");
+        other.ladder(HIGH, LOW);
+        other.window = 100;
+        other.isEvent = true;
+        return other;
+    }
+
+    private static List<String> moments(String run, int from, int until) {
+        return IntStream.range(from, until).mapToObj(n -> run + " 900 " + n).toList();
+    }
+
+    /** What a new player gets of the top rung. */
+    private List<String> played() throws Exception {
+        List<String> contents = new ArrayList<>();
+        for (String url : new FollowingPlayer(cluster, manifest).reload().values()) {
+            contents.add(FollowingPlayer.get(cluster, url));
+        }
+        return contents;
+    }
+
     private void recordAndLoseThePages() throws IOException {
         encoder.tags = "#EXT-X-VENDOR:" + "x".repeat(9_000) + "\n";
         onAir(50);
@@ -135,7 +394,7 @@ class LostPastTest extends ChannelStage {
     }
 
     private LiveChannel publisher(ScriptedEncoder source, boolean standby) {
-        Input input = new Input(source.manifests("top.m3u8"), SourceAccess.NONE);
+        Input input = new Input(source.manifests(manifest), SourceAccess.NONE);
         running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
         return running.getLast();
     }

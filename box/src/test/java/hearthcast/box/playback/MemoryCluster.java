@@ -1,5 +1,6 @@
 package hearthcast.box.playback;
 
+import java.util.function.Supplier;
 import hearthcast.BadInput;
 import hearthcast.box.gateway.Gateway;
 import hearthcast.box.gateway.GatewayCounter;
@@ -90,6 +91,9 @@ public final class MemoryCluster
 
     /** Runs whenever a publisher asks what is stored. */
     public volatile Runnable onStock = () -> {};
+
+    /** The origins' calendars. */
+    public volatile Supplier<Map<Integer, Long>> clocks = Map::of;
 
     public interface Guard {
         void check(int edition) throws IOException;
@@ -320,6 +324,11 @@ public final class MemoryCluster
         return stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0)).keySet().stream()
                 .filter(key -> read(key) != null && !signedParts.contains(key))
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Map<Integer, Long> clocks(int title) {
+        return clocks.get();
     }
 
     @Override

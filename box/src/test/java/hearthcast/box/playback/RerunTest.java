@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.index.TrackLayout;
@@ -326,7 +327,7 @@ class RerunTest extends ChannelStage {
         // So much that it is sent before the rest is read.
         encoder.write("900-2.m4s", "late".repeat(8 << 20));
 
-        LiveChannel again = start(encoder, "top.m3u8", false);
+        start(encoder, "top.m3u8", false);
         for (int step = 0; step < 200 && SegmentKey.title(cluster.stored.lastKey()) == 0; step++) {
             pass(STEP_MS);
         }
@@ -338,9 +339,9 @@ class RerunTest extends ChannelStage {
                 Files.delete(encoder.folder.resolve("900-" + segment + ".m4s"));
             }
         }
-        pass(2 * UNTIL_ENDED_MS);
+        Throwable failure = catchThrowable(() -> pass(2 * UNTIL_ENDED_MS));
 
-        assertThat(states.get(again) == State.ENDED).isEqualTo(!isKilled);
+        assertThat(String.valueOf(failure).contains("stays as it is")).isEqualTo(!isKilled);
         assertThat(cluster.text("tv/900.m3u8")).contains("900-7.m4s", "ENDLIST");
         assertThat(cluster.text("tv/900-7.m4s")).isEqualTo("a 900 7");
     }

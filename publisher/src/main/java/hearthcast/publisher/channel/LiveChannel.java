@@ -1,5 +1,6 @@
 package hearthcast.publisher.channel;
 
+import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.index.TitleIndex;
@@ -63,6 +64,7 @@ public final class LiveChannel {
     private static final long STAND_DOWN_MS = 6_000;
 
     private static final long WATCH_EVERY_MS = 100;
+    private static final long RENEW_EVERY_MS = 10_000;
     private static final long WARN_EVERY_MS = 10_000;
     private static final long LEAST_GRACE_MS = 250;
 
@@ -112,7 +114,6 @@ public final class LiveChannel {
     private @Nullable LiveStart starting;
 
     private @Nullable EndCheck endCheck;
-    private @Nullable Remake remake;
 
     /** Looks at the encoder while this publisher waits. */
     private LiveSource lookout;
@@ -146,6 +147,8 @@ public final class LiveChannel {
     /** The last index that a standby has read of its edition, in case the origins lose them all. */
     private @Nullable TitleIndex known;
 
+    private PageCache pages = new PageCache();
+    private long renewMs;
     private boolean seesOrigins;
 
     /** @param standby whether a live title of this name is stood by for, and not replaced */
@@ -195,7 +198,7 @@ public final class LiveChannel {
         return switch (state) {
             case PUBLISHING -> stream.status();
             case STANDING_BY -> "Standing by for " + name;
-            default -> "Waiting for the encoder";
+            default -> starting != null && starting.replacesRecording() ? stream.status() : "Waiting for the encoder";
         };
     }
 
@@ -273,10 +276,6 @@ public final class LiveChannel {
     }
 
     private void publish(long nowMs) throws IOException {
-        if (remake != null) {
-            state = remake.poll(nowMs) ? state : State.ENDED;
-            return;
-        }
         Title next = successor;
         if (next != null) {
             if (stream.prepare(nowMs) && stream.hasNews(nowMs)) {
@@ -296,10 +295,7 @@ public final class LiveChannel {
             if (nowMs - doubtedMs < CONFIRMATION_MS) {
                 throw e;
             }
-            // A short window will have slid out before it is back.
-            boolean isLost = stream.keepsPast(2 * RETURN_MS)
-                    ? destination.store().isLost(idOf(title))
-                    : !destination.store().newest(idOf(title)).containsKey(TrackLayout.INDEX_TRACK);
+            boolean isLost = isPastLost(stream.lastIndex(), idOf(title));
             // A leap also drops a lost window, but would stop ffmpeg's reader of an MPD.
             boolean mustLeap = rivals.ifUncontested(idOf(title)) == null || (isLost && !stream.hasMpd());
             if (mustLeap
@@ -313,6 +309,13 @@ public final class LiveChannel {
             notices.accept(
                     name + " goes on in a new edition, since an origin has restarted and no other can vouch for it");
         }
+    }
+
+    /** A long past is kept while an origin may yet come back with it. A short one will have slid out by then. */
+    private boolean isPastLost(TitleIndex last, int edition) throws IOException {
+        return LiveStream.hasLongPast(last, 2 * RETURN_MS)
+                ? destination.store().isLost(edition)
+                : !destination.store().newest(edition).containsKey(TrackLayout.INDEX_TRACK);
     }
 
     private boolean mayEnd(long nowMs) {
@@ -366,7 +369,7 @@ public final class LiveChannel {
     private void followCatalogue(long nowMs) {
         Listed news = listed;
         Title mine = title;
-        if (news == null || remake != null || idOf(news.asked) != idOf(mine) || (mine == null && !standby)) {
+        if (news == null || idOf(news.asked) != idOf(mine) || (mine == null && !standby)) {
             return;
         }
         Title current = news.current;
@@ -404,10 +407,14 @@ public final class LiveChannel {
     private void start(long nowMs) throws IOException {
         LiveStart start = starting;
         if (start != null) {
-            while (state == State.STARTING && isReady(nowMs)) {
+            while (state == State.STARTING && (start.replacesRecording() || isReady(nowMs))) {
                 try {
+                    if (start.replacesRecording()) {
+                        state = start.sendReplacement(nowMs) ? state : State.ENDED;
+                        return;
+                    }
                     if (start.repeatsRecording(nowMs)) {
-                        leaveRecording(start, nowMs);
+                        leaveRecording(nowMs);
                         return;
                     }
                     title = stream.equals(start.stream()) ? written(start.proceed(nowMs)) : null;
@@ -415,6 +422,9 @@ public final class LiveChannel {
                     throw new UncheckedIOException(e); // The operator is still there to hear of it.
                 }
                 stream = start.stream();
+                if (start.replacesRecording()) {
+                    return;
+                }
                 starting = title == null ? start : null;
                 state = title == null ? state : State.PUBLISHING;
             }
@@ -435,13 +445,9 @@ public final class LiveChannel {
     }
 
     /** The encoder first gets the usual time to return, as with the next event. */
-    private void leaveRecording(LiveStart start, long nowMs) {
+    private void leaveRecording(long nowMs) {
         tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
-        Recording lacking = start.lackingRecording();
-        if (lacking != null) {
-            remake = newRemake(lacking, nowMs);
-            state = State.PUBLISHING;
-        } else if (stream.isEnding(nowMs)) {
+        if (stream.isEnding(nowMs)) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
             state = State.ENDED;
         }
@@ -519,6 +525,7 @@ public final class LiveChannel {
         state = State.STANDING_BY;
         newest = Map.of();
         known = null;
+        pages = new PageCache();
         successor = null;
         endCheck = null;
         doubtedMs = Long.MAX_VALUE;
@@ -556,8 +563,10 @@ public final class LiveChannel {
             sawItRun |= sawOrigins && !before.isEmpty();
             onMoved(nowMs);
         }
-        if (known == null) {
-            known = newestIndex(nowMs);
+        if (known == null || (nowMs >= renewMs && !newest.equals(before))) {
+            renewMs = nowMs + RENEW_EVERY_MS;
+            TitleIndex stored = newestIndex(nowMs);
+            known = stored == null ? known : stored;
         }
         RuntimeException problem = lookout.problem();
         if (nowMs >= warnMs) {
@@ -656,7 +665,7 @@ public final class LiveChannel {
     private @Nullable TitleIndex newestIndex(long nowMs) throws IOException {
         TitleIndex index;
         try {
-            index = LiveStream.readIndex(destination, newest);
+            index = pages.readIndex(destination, newest);
         } catch (Pager.Missing e) {
             if (nowMs - sinceMs < RETURN_MS) {
                 throw e;
@@ -677,6 +686,9 @@ public final class LiveChannel {
         if (stored == null && nowMs - sinceMs < START_GRACE_MS) {
             return false; // A publisher that is well needs this long to find that its edition is lost.
         }
+        if (index == null && nowMs - sinceMs < RETURN_MS && !destination.store().isLost(watched.id())) {
+            return false;
+        }
         // With no index to go on from, it begins another programme.
         if (index == null || index.hasEnded()) {
             boolean isOver = index != null && sawItRun && !isEncoderRunning();
@@ -688,14 +700,15 @@ public final class LiveChannel {
         }
         stream = newStream();
         leaps |= stored == null;
-        Leap leap = leaps ? new Leap(env.calendar(), index, stored == null) : null;
-        stream.adopt(destination, watched, new Adoption(index, 0, leap), newest, nowMs);
+        long ageMs = IndexAge.ms(index, destination.store().clocks(watched.id()), env.calendar());
+        Leap leap = leaps
+                ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))
+                : null;
+        // A short window's players are better off at the edge.
+        long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS) ? Math.min(ageMs, LiveBacklog.MOST_MS) : 0;
+        stream.adopt(destination, watched, new Adoption(index, missedMs, leap), newest, nowMs);
         adopted = true;
         return true;
-    }
-
-    private Remake newRemake(Recording recording, long nowMs) {
-        return new Remake(destination, name, recording, new LiveStream(input, 0, env, notices), notices, nowMs);
     }
 
     private LiveStream newStream() {

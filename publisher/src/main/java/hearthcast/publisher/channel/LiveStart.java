@@ -1,5 +1,6 @@
 package hearthcast.publisher.channel;
 
+import java.util.Objects;
 import hearthcast.BadInput;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.TitleIndex;
@@ -28,6 +29,9 @@ final class LiveStart {
     /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
 
+    /** An encoder with a dead rung is taken for finished only once that has been silent for a while. */
+    private static final long END_SHOWS_MS = 60_000;
+
     /** @param isClaimed whether its publisher has been shut out, and had written nothing but {@code newest} */
     private record Running(Title title, TitleIndex index, Map<Integer, Long> newest, boolean isClaimed) {}
 
@@ -45,7 +49,10 @@ final class LiveStart {
     /** Why nothing is known of what the recording has. */
     private Pager.@Nullable Missing missingPage;
 
-    private boolean isLacking;
+    /** The recording that it has repeated, once the encoder turns out to have all of that and more. */
+    private @Nullable Recording lacking;
+
+    private long lackingSinceMs;
     /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
     private boolean finishesEvent;
     /** Whether an origin that is out of reach may have the channel's end. */
@@ -85,7 +92,11 @@ final class LiveStart {
             return false;
         }
         if (missingPage != null && stream.source().hasEnded()) {
-            throw missingPage; // It may only be out of reach, and the encoder may list less than the recording has.
+            // It may only be out of reach, and the encoder may list less than the recording has.
+            throw new IOException(
+                    missingPage.getMessage() + ". Start the origins and run this again, or unpublish " + name
+                            + " to publish only what the encoder lists.",
+                    missingPage);
         }
         boolean repeats = !isEncoderRunning();
         last.meet(stream.dropTaken());
@@ -97,8 +108,12 @@ final class LiveStart {
                         + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
             }
             repeats = finishesEvent && last.hasEnded();
-            isLacking = repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination.store());
-            if (repeats && !isLacking && stream.isEnding(nowMs) && last.differsEarlier()) {
+            if (repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination.store())) {
+                notices.accept(name + "'s recording lacks some of what the encoder lists; sending all of that");
+                lacking = last;
+                lackingSinceMs = nowMs;
+                repeats = false;
+            } else if (repeats && stream.isEnding(nowMs) && last.differsEarlier()) {
                 throw new BadInput("the encoder has the last segment of " + name
                         + "'s recording, but others before it. To replace the recording, unpublish it first.");
             }
@@ -110,10 +125,39 @@ final class LiveStart {
         return repeats;
     }
 
-    /** The recording that it has repeated, if the encoder turns out to have all of that and more. */
-    @Nullable
-    Recording lackingRecording() {
-        return isLacking ? recording : null;
+    boolean replacesRecording() {
+        return lacking != null;
+    }
+
+    /**
+     * In place of {@link #proceed}: the same new programme, but listed only at its end, and if it has all of the recording. So a failure
+     * costs nothing. Tells whether there is more to send.
+     */
+    boolean sendReplacement(long nowMs) throws IOException {
+        Recording old = Objects.requireNonNull(lacking);
+        try {
+            if (!stream.hasEdition() && stream.prepare(nowMs) && stream.source().hasEnded()) {
+                stream.begin(destination, name, nowMs);
+            }
+            boolean goesOn = !stream.source().hasEnded()
+                    ? !stream.hasEdition() && nowMs - lackingSinceMs < END_SHOWS_MS
+                    : stream.hasEdition() ? stream.poll(destination, nowMs) : !stream.isEnding(nowMs);
+            if (goesOn) {
+                return true;
+            }
+            if (!stream.hasEdition() || !stream.source().hasEnded() || !old.isPartOf(stream.recording())) {
+                throw new IOException(name + "'s recording stays as it is, without what it lacks: the encoder"
+                        + " does not give all of it and its end, with the same keys and maps");
+            }
+        } catch (IOException | BadInput e) {
+            if (stream.hasEdition()) {
+                destination.catalogue().discard(stream.described().id(), e);
+            }
+            throw e;
+        }
+        destination.catalogue().list(stream.described(), new Predecessor(old.edition()));
+        notices.accept(name + "'s recording now has all that the encoder lists, in a new edition");
+        return false;
     }
 
     /** An encoder, or one of its streams, may have died without an end. */
@@ -131,7 +175,7 @@ final class LiveStart {
                 && (head == null || !head.hasEnded())
                 && !destination.fence().isCurrentAtAllKeepers(title.id());
         if (head == null
-                || !(head.hasEnded() || isAbandoned(head))
+                || !(head.hasEnded() || isAbandoned(title, head))
                 || !head.playlists().keySet().containsAll(stream.entries())) {
             return null;
         }
@@ -152,8 +196,12 @@ final class LiveStart {
         }
     }
 
-    private boolean isAbandoned(TitleIndex index) {
-        return Leap.ageMs(index, calendar) > ABANDONED_AFTER.toMillis();
+    private boolean isAbandoned(Title title, TitleIndex index) throws IOException {
+        return ageMs(title, index) > ABANDONED_AFTER.toMillis();
+    }
+
+    private long ageMs(Title title, TitleIndex index) throws IOException {
+        return IndexAge.ms(index, destination.store().clocks(title.id()), calendar);
     }
 
     /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */
@@ -219,7 +267,7 @@ final class LiveStart {
 
     private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
         TitleIndex head = LiveStream.readHead(destination, newest);
-        if (head == null || head.hasEnded() || (isAbandoned(head) && !finishesEvent)) {
+        if (head == null || head.hasEnded() || (isAbandoned(title, head) && !finishesEvent)) {
             return null;
         }
         TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
@@ -227,9 +275,9 @@ final class LiveStart {
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
-        long missedMs = Leap.ageMs(from.index, calendar);
+        long missedMs = ageMs(from.title, from.index);
         stream = streams.get();
-        Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, false) : null);
+        Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, missedMs, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
         return null;
     }

@@ -1,5 +1,8 @@
 package hearthcast.publisher.channel;
 
+import java.nio.charset.StandardCharsets;
+import hearthcast.publisher.read.PublishedNames;
+import hearthcast.publisher.read.Mpd;
 import hearthcast.BadInput;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
@@ -83,10 +86,21 @@ public final class LiveStream {
     private Map<String, String> published = Map.of();
     private Map<String, List<Piece>> retained = Map.of();
     private @Nullable TitleIndex lastIndex;
+    private @Nullable TitleIndex lastHead;
 
     /** The last that players may have seen. Unlike a later one, it names only segments that origins have confirmed. */
     private @Nullable TitleIndex offeredIndex;
 
+    /** The last that it has stored in its present edition. */
+    private Mending.@Nullable Confirmed confirmed;
+
+    /** See {@link IndexAge}: the note, and the newest segments when it was made. */
+    private String clocks = "";
+
+    private List<LiveTrack.Taken> clocked = List.of();
+
+    private boolean isEndAudited;
+    private long indexedAtMs;
     private boolean isListed;
     private int term;
     private int offeredIndexes;
@@ -94,7 +108,6 @@ public final class LiveStream {
     private @Nullable Long playableSinceMs;
     private long changedAtMs;
     private long dirtySinceMs;
-    private long movedAtMs = Long.MIN_VALUE;
 
     /** For how long it has tried to take a listed segment, with no other read or taken. */
     private long stuckMs;
@@ -124,7 +137,7 @@ public final class LiveStream {
         this.notices = notices;
         this.source = new LiveSource(live);
         this.pager = new Pager(live.files);
-        this.mending = new Mending(live, source, env.background());
+        this.mending = new Mending(live, source, pager, env.background());
         this.endAfterMs = endAfterMs;
     }
 
@@ -166,7 +179,6 @@ public final class LiveStream {
         dirty |= changed;
         changedAtMs = changed ? nowMs : changedAtMs;
         boolean hasMoved = live.hasReadOn.getAndSet(false) || changed;
-        movedAtMs = hasMoved ? nowMs : movedAtMs;
         boolean isStuck = !hasMoved && (source.hasUntaken() || mending.isBusy());
         stuckMs = isStuck ? stuckMs + Math.min(nowMs - refreshedAtMs, LONGEST_TRY_MS) : 0;
         refreshedAtMs = nowMs;
@@ -210,7 +222,7 @@ public final class LiveStream {
             begin(destination, name, nowMs);
         }
         if (published.isEmpty()) {
-            snapshot(nowMs);
+            snapshot(destination, nowMs);
         }
         flush(destination, nowMs);
         if (after == null) {
@@ -223,19 +235,19 @@ public final class LiveStream {
         return listing().title();
     }
 
-    /** Gives a new programme its edition, and returns the id. Polls then send to that, though nobody can see it yet. */
-    int begin(Destination destination, String name, long nowMs) throws IOException {
+    /** Gives a new programme its edition. Polls then send to that, though nobody can see it yet. */
+    void begin(Destination destination, String name, long nowMs) throws IOException {
         live.parts.seekAdmission(destination.catalogue(), Runnable::run, nowMs);
         int id = destination.catalogue().newTitleId(name);
         List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
         Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
         listing = new LiveListing(title, env.background(), live.notices);
+        mending.onNewProgramme(nowMs);
         // Until now nothing could be sent, and so no more than a batch could be taken.
         stuckMs = 0;
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         sentAtMs = nowMs;
-        return id;
     }
 
     /** Its edition, with the tracks as they are now. */
@@ -246,11 +258,6 @@ public final class LiveStream {
 
     Recording recording() {
         return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
-    }
-
-    /** When the encoder last wrote something, or a further segment was read. */
-    long movedAtMs() {
-        return movedAtMs;
     }
 
     boolean hasEdition() {
@@ -268,6 +275,7 @@ public final class LiveStream {
         TitleIndex index = from.index();
         lastIndex = index;
         offeredIndex = index;
+        clocks = index.notes().getOrDefault(IndexAge.NOTE, "");
         pager.adopt(index);
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
@@ -299,10 +307,6 @@ public final class LiveStream {
     void writeInTerm(int claimed) {
         term = claimed;
         isListed = true;
-        int id = listing().title().id();
-        if (claimed > 0 && live.files.earlierEditions().stream().anyMatch(edition -> edition != id)) {
-            mending.onTakeover();
-        }
         // Until now nothing could be mended.
         stuckMs = mending.isBusy() ? 0 : stuckMs;
     }
@@ -323,6 +327,8 @@ public final class LiveStream {
         published = Map.of();
         dirty = true;
         ended = false;
+        isEndAudited = false;
+        confirmed = null;
         isListed = false;
         listing = new LiveListing(
                 new Title(edition, earlier.name(), earlier.tracks(), true, 0, 0).withProgramme(earlier.programme()),
@@ -336,11 +342,31 @@ public final class LiveStream {
         return Integer.parseInt(Objects.requireNonNull(lastIndex).notes().getOrDefault(TERM_NOTE, "0"));
     }
 
-    /** Whether players can go back to its start, or at least so far. */
+    /** Whether players of its playlists can go back to its start, or at least so far. */
     boolean keepsPast(long leastMs) {
-        TitleIndex index = Objects.requireNonNull(lastIndex);
+        return keepsPast(lastIndex(), leastMs);
+    }
+
+    private static boolean keepsPast(TitleIndex index, long leastMs) {
         return longestPlaylistMs(index) >= leastMs
                 || index.playlists().values().stream().anyMatch(text -> text.contains("#EXT-X-PLAYLIST-TYPE:EVENT"));
+    }
+
+    /** The same for players of any of its manifests. */
+    static boolean hasLongPast(TitleIndex index, long leastMs) {
+        return keepsPast(index, leastMs)
+                || index.playlists().entrySet().stream()
+                        .filter(manifest -> TitleIndex.isMpd(manifest.getValue()))
+                        .map(manifest -> new Mpd(
+                                manifest.getKey(),
+                                manifest.getValue().getBytes(StandardCharsets.UTF_8),
+                                new PublishedNames(manifest.getKey()),
+                                null))
+                        .anyMatch(mpd -> mpd.millis(mpd.root(), "timeShiftBufferDepth", leastMs) >= leastMs);
+    }
+
+    TitleIndex lastIndex() {
+        return Objects.requireNonNull(lastIndex);
     }
 
     /** Whether players get an MPD of it. */
@@ -351,7 +377,8 @@ public final class LiveStream {
     /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
         TitleIndex own = Objects.requireNonNull(offeredIndex);
-        Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, isWindowLost));
+        long ageMs = IndexAge.ms(own, destination.store().clocks(listing().title().id()), env.calendar());
+        Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, ageMs, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;
     }
@@ -387,18 +414,28 @@ public final class LiveStream {
                             ? Set.of()
                             : destination.store().stock(listing().title().id()));
         }
-        dirty |= isListed && mending.poll(destination.store(), nowMs);
+        Mending.Confirmed last = isListed ? confirmed : null;
+        if (last != null) {
+            mending.poll(destination.store(), last, nowMs);
+        }
         refresh(nowMs);
-        ended = (isListed || !mending.isBusy()) && isEnding(nowMs) && mayEnd.getAsBoolean();
+        ended = isEndDue(destination, nowMs) && mayEnd.getAsBoolean();
+        // Standbys would take a publisher that holds its end back for dead, and then each other.
+        boolean showsLife = source.hasEnded() && mending.isBusy() && nowMs - indexedAtMs >= source.segmentMs();
+        if (mending.pollNeedsIndex() || showsLife) {
+            dirty = true;
+            published = Map.of();
+        }
         if (ended && source.hasUntaken()) {
             untold.add("The stream ends without its last segments, which could not be read");
         }
         if (ended) {
+            mending.tellOfLosses();
             live.files.endTracks();
         }
         boolean gathers = nowMs - dirtySinceMs < GATHER_MS && live.parts.isSegmentDue();
         if ((dirty && !gathers) || ended || listing().title().tracks().size() != offeredTracks) {
-            snapshot(nowMs);
+            snapshot(destination, nowMs);
         } else {
             unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
         }
@@ -409,12 +446,27 @@ public final class LiveStream {
             live.parts.open(listing().title(), indexes.next(), destination.store()::putParts);
             listing().update(destination.catalogue(), live.tracks(), tracks(), source.segmentMs(), nowMs);
         }
-        // Origins would refuse what is sent again behind a trim.
-        if (nowMs - trimmedAtMs >= TRIM_EVERY_MS && !mending.isBusy()) {
+        if (nowMs - trimmedAtMs >= TRIM_EVERY_MS) {
             trimmedAtMs = nowMs;
             trim(destination);
         }
         return !ended;
+    }
+
+    /** A listed edition is audited once more first. One that carries a programme on cannot be until it is listed. */
+    private boolean isEndDue(Destination destination, long nowMs) {
+        if (isEndAudited && !source.hasEnded()) {
+            isEndAudited = false;
+            mending.onNoEnd(nowMs);
+        }
+        if (!isListed || !isEnding(nowMs)) {
+            return isEnding(nowMs) && !mending.isBusy();
+        }
+        if (!isEndAudited && confirmed != null) {
+            isEndAudited = true;
+            mending.beforeEnd(destination.store(), confirmed, nowMs);
+        }
+        return isEndAudited && isEnding(nowMs);
     }
 
     /** A line for the operator. */
@@ -450,14 +502,7 @@ public final class LiveStream {
         }
     }
 
-    /** The last of these indexes with all its pages, unless the origins have lost it. */
-    static @Nullable TitleIndex readIndex(Destination destination, Map<Integer, Long> newest) throws IOException {
-        Long key = newest.get(TrackLayout.INDEX_TRACK);
-        TitleIndex head = readHead(destination, newest);
-        return key == null || head == null ? null : Pager.whole(head, SegmentKey.title(key), destination.store()::read);
-    }
-
-    /** The same without its pages. */
+    /** The last of these indexes, without its pages, unless no origin in reach has it. */
     static @Nullable TitleIndex readHead(Destination destination, Map<Integer, Long> newest) throws IOException {
         Long key = newest.get(TrackLayout.INDEX_TRACK);
         byte[] bytes = key == null ? null : destination.store().read(key);
@@ -483,7 +528,8 @@ public final class LiveStream {
         return Objects.requireNonNull(listing, "the stream has not been started");
     }
 
-    private void snapshot(long nowMs) {
+    private void snapshot(Destination destination, long nowMs) throws IOException {
+        noteClocks(destination);
         dirty = false;
         offeredTracks = listing().title().tracks().size();
         Map<String, String> texts = source.render(ended, offeredTracks);
@@ -494,6 +540,7 @@ public final class LiveStream {
             return;
         }
         published = texts;
+        indexedAtMs = nowMs;
         List<TitleIndex.Rung> rungs = LiveListing.watched(tracks()).stream()
                 .filter(rung -> rung.track() < offeredTracks)
                 .toList();
@@ -504,6 +551,9 @@ public final class LiveStream {
             notes.putAll(TrackParts.notes(texts, live.parts.stated(listing().title(), current, indexes.next())));
         }
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
+        if (!clocks.isEmpty()) {
+            notes.put(IndexAge.NOTE, clocks);
+        }
         TitleIndex whole = new TitleIndex(
                 entries().getFirst(),
                 texts,
@@ -515,9 +565,20 @@ public final class LiveStream {
                 indexes.hasDeltas(live.tracks()),
                 notes);
         TitleIndex head = pager.head(whole, listing().title().id(), nowMs);
+        lastHead = head;
         lastIndex = whole.with(texts, retained, notes, head.pages());
         unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
         unsent.add(indexes.write(head, source.segmentMs(), nowMs));
+    }
+
+    private void noteClocks(Destination destination) throws IOException {
+        List<LiveTrack.Taken> newest = tracks().stream()
+                .flatMap(track -> Stream.ofNullable(track.newest()))
+                .toList();
+        if (!newest.equals(clocked)) {
+            clocks = IndexAge.note(destination.store().clocks(listing().title().id()));
+            clocked = newest;
+        }
     }
 
     /** Origins refuse a publisher that has been overtaken. One may have lost its disk, so after a silence it asks them all. */
@@ -540,6 +601,10 @@ public final class LiveStream {
             }
             put(destination, EditionPart.read(id, unsent.getFirst()));
             unsent.removeFirst();
+            if (first.track() == TrackLayout.INDEX_TRACK) {
+                confirmed = new Mending.Confirmed(
+                        Objects.requireNonNull(lastHead), SegmentKey.of(id, first.track(), first.sequence()));
+            }
             sentAtMs = nowMs;
         }
     }
@@ -565,11 +630,14 @@ public final class LiveStream {
     private void trim(Destination destination) throws IOException {
         int id = listing().title().id();
         Map<Integer, Long> oldest = new HashMap<>();
+        // Origins would refuse what is sent again behind a trim.
+        boolean keepsRoom = mending.keepsRoom();
         Stream.concat(
                         Stream.concat(indexes.oldestKept(id, live.tracks()), pager.keys(id)),
                         retained.values().stream()
                                 .flatMap(List::stream)
                                 .filter(piece -> piece.inline() == null)
+                                .filter(piece -> !keepsRoom || piece.track() < TrackLayout.FIRST_MEDIA_TRACK)
                                 .map(piece -> piece.key(id)))
                 .filter(key -> !live.files.isOwed(SegmentKey.track(key)))
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));

@@ -1,7 +1,10 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.live.LiveBacklog;
+import hearthcast.publisher.live.LiveFiles.Lookalike;
 import hearthcast.publisher.live.LiveRounds;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.read.PackageFiles;
@@ -10,6 +13,7 @@ import hearthcast.publisher.upload.EditionStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -17,117 +21,218 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A programme goes on in a new edition when origins have failed, and they may have lost some of its past. This sends again what none
- * in reach holds, if the encoder still lists the same bytes. The edge does not wait for it. For one thread at a time.
+ * A standing audit of a listed edition. It compares all that the last index needs with what the origins in reach hold, and sends again
+ * what they lack: pages from memory, and files from the encoder if that still lists the same bytes. It does not ask why they are missing,
+ * or who listed them. The edge does not wait for it, and the end does. For one thread at a time.
  */
 final class Mending {
+    /** Between two audits, and a millisecond more for each segment, which the origins have to list. */
+    private static final long EVERY_MS = 20_000;
+
     /** After the origins or the source have failed it. */
-    private static final long RETRY_MS = 2_000;
+    private static final long RETRY_MS = 500;
+
+    /** The last index that the origins have confirmed, and its key. */
+    record Confirmed(TitleIndex index, long key) {}
+
+    private record Findings(int edition, Set<Long> missing, boolean lacksHead, int needed) {}
+
+    /** @param dealtWith from the first on; the last of them may have failed */
+    private record Turn(List<Reference> files, int dealtWith, boolean hasFailed) {}
 
     private final LiveTitle title;
     private final LiveSource source;
+    private final Pager pager;
     private final Executor background;
-    private final LiveRounds<Mending, Boolean> rounds = new LiveRounds<>();
-    private final Deque<Reference> lost = new ArrayDeque<>();
-    private @Nullable FutureTask<Set<Long>> stocktaking;
-    private boolean isDue;
-    private volatile boolean ownsEdition;
-    private long retryMs = Long.MIN_VALUE;
-    private int failures;
+    private final LiveRounds<Mending, Turn> rounds = new LiveRounds<>();
 
-    Mending(LiveTitle title, LiveSource source, Executor background) {
+    /** What this pass has yet to read, newest first, since most players are there. */
+    private final Deque<Reference> unread = new ArrayDeque<>();
+
+    /** For the next pass, which has the tokens of a later listing. */
+    private final Set<Lookalike> failed = new HashSet<>();
+
+    private @Nullable FutureTask<Findings> audit;
+    private boolean isUnaudited;
+    private long auditMs = Long.MIN_VALUE;
+    private long retryMs = Long.MIN_VALUE;
+    private boolean hasRoom;
+    private boolean needsIndex;
+    private boolean hasUntold;
+
+    Mending(LiveTitle title, LiveSource source, Pager pager, Executor background) {
         this.title = title;
         this.source = source;
+        this.pager = pager;
         this.background = background;
     }
 
+    /** Nobody else has written it, so an earlier edition's segments can have their own places again. */
     void onNewEdition() {
-        begin(true);
+        hasRoom = true;
+        isUnaudited = true;
+        audit = null;
+        auditMs = Long.MIN_VALUE;
+        unread.clear();
+        failed.clear();
     }
 
-    /** The edition's last publisher may have died while it mended. */
-    void onTakeover() {
-        begin(false);
+    /** A new programme has nothing to audit yet. */
+    void onNewProgramme(long nowMs) {
+        auditMs = nowMs + EVERY_MS;
     }
 
-    private void begin(boolean isEditionNew) {
-        ownsEdition = isEditionNew;
-        isDue = true;
-        stocktaking = null;
-        failures = 0;
+    /** Whether origins must keep the places below those that are listed. If not, it will never use them. */
+    boolean keepsRoom() {
+        hasRoom &= isBusy();
+        return hasRoom;
     }
 
     boolean isBusy() {
-        return isDue || rounds.isRunning(this) || !lost.isEmpty();
+        return isUnaudited || rounds.isRunning(this) || !unread.isEmpty() || !failed.isEmpty();
     }
 
-    /** Takes a turn's worth, and tells whether the index has changed. */
-    boolean poll(EditionStore store, long nowMs) {
-        if (nowMs >= retryMs && !rounds.isRunning(this)) {
-            if (isDue) {
-                takeStock(store, nowMs);
-            } else if (!lost.isEmpty() && lost.getLast().url() == null) {
-                return mend(nowMs);
-            } else if (!lost.isEmpty()) {
-                rounds.start(this, () -> mend(nowMs));
+    /** Audits it now, and for the last time. Origins that cannot tell hold up no end. */
+    void beforeEnd(EditionStore store, Confirmed last, long nowMs) {
+        audit = new FutureTask<>(() -> audit(store, last));
+        audit.run();
+        heed(audit, nowMs);
+        isUnaudited = false;
+        auditMs = Long.MAX_VALUE;
+    }
+
+    /** The encoder has gone on after all. */
+    void onNoEnd(long nowMs) {
+        auditMs = nowMs;
+    }
+
+    /** Takes a turn's worth. */
+    void poll(EditionStore store, Confirmed last, long nowMs) {
+        // What is on its way would pass for lost, so audits and turns do not overlap.
+        if (audit == null && nowMs >= auditMs && !rounds.isRunning(this) && !title.files.hasUnsent()) {
+            audit = new FutureTask<>(() -> audit(store, last));
+            background.execute(audit);
+        }
+        if (audit != null && audit.isDone()) {
+            heed(audit, nowMs);
+        }
+        if (audit == null && nowMs >= retryMs && !rounds.isRunning(this)) {
+            takeTurn(nowMs);
+        }
+        rounds.await(false, nowMs).forEach(turn -> onTurn(turn, nowMs));
+        if (hasUntold && !isBusy()) {
+            tellOfLosses();
+        }
+    }
+
+    /** Whether an index has to be written, though no manifest may have changed. One is dear, so that is only after a pass. */
+    boolean pollNeedsIndex() {
+        boolean needs = needsIndex;
+        needsIndex = false;
+        return needs;
+    }
+
+    void tellOfLosses() {
+        int lost = title.files.countLost();
+        if (hasUntold && lost > 0) {
+            title.notices.accept("%,d listed segments are on no origin in reach, and the encoder does not give them"
+                    .formatted(lost));
+        }
+        hasUntold = false;
+    }
+
+    private static Findings audit(EditionStore store, Confirmed last) throws IOException {
+        int edition = SegmentKey.title(last.key);
+        Set<Long> missing = last.index.keys(edition).boxed().collect(Collectors.toCollection(HashSet::new));
+        missing.add(last.key);
+        int needed = missing.size();
+        for (int id : missing.stream().map(SegmentKey::title).distinct().toList()) {
+            missing.removeAll(store.stock(id));
+        }
+        return new Findings(edition, missing, missing.contains(last.key), needed);
+    }
+
+    private void heed(FutureTask<Findings> done, long nowMs) {
+        audit = null;
+        if (done.state() != Future.State.SUCCESS) {
+            auditMs = nowMs + 4 * RETRY_MS;
+            return;
+        }
+        Findings found = done.resultNow();
+        isUnaudited = false;
+        auditMs = nowMs + EVERY_MS + found.needed;
+        needsIndex |= pager.forget(found.missing, found.edition) || found.lacksHead;
+        // The encoder is not asked again for what it has not had.
+        if (title.files.setLost(found.missing, found.edition)) {
+            hasUntold = true;
+            beginPass(_ -> true);
+        }
+    }
+
+    private void beginPass(Predicate<Lookalike> isDue) {
+        unread.clear();
+        source.files()
+                .filter(file -> title.files.mayBeLost(file) && isDue.test(Lookalike.of(file)))
+                .distinct()
+                .forEach(unread::addFirst);
+        failed.clear();
+    }
+
+    private void takeTurn(long nowMs) {
+        if (unread.isEmpty() && !failed.isEmpty()) {
+            beginPass(failed::contains);
+        }
+        if (unread.isEmpty()) {
+            return;
+        }
+        boolean isFetched = unread.getFirst().url() != null;
+        List<Reference> files = new ArrayList<>();
+        while (!unread.isEmpty() && files.size() < (isFetched ? LiveBacklog.FETCHED_TURN : LiveBacklog.LOCAL_TURN)) {
+            Reference file = unread.removeFirst();
+            if (title.files.mayBeLost(file)) {
+                files.add(file);
             }
         }
-        return rounds.await(false, nowMs).contains(true);
-    }
-
-    private void takeStock(EditionStore store, long nowMs) {
-        FutureTask<Set<Long>> task = stocktaking;
-        if (task == null) {
-            task = new FutureTask<>(() -> stock(store, title.files.earlierEditions()));
-            stocktaking = task;
-            background.execute(task);
-        }
-        if (task.state() == Future.State.SUCCESS) {
-            isDue = false;
-            failures = 0;
-            lost.clear();
-            if (title.files.findLost(task.resultNow())) {
-                source.files().filter(title.files::isLost).distinct().forEach(lost::add);
-            }
-        } else if (task.isDone()) {
-            stocktaking = null;
-            retryMs = nowMs + RETRY_MS;
-            // An earlier edition's keepers may stay away, and nothing is trimmed meanwhile.
-            isDue = ++failures < LiveBacklog.TRIES;
+        boolean mayUseRoom = hasRoom;
+        if (isFetched) {
+            rounds.start(this, () -> mend(files, mayUseRoom));
+        } else {
+            onTurn(mend(files, mayUseRoom), nowMs);
         }
     }
 
-    private static Set<Long> stock(EditionStore store, List<Integer> editions) throws IOException {
-        Set<Long> held = new HashSet<>();
-        for (int edition : editions) {
-            held.addAll(store.stock(edition));
-        }
-        return held;
-    }
-
-    /** From the newest back, since most players are there. An index is dear, so it asks for one only at the last. */
-    private boolean mend(long nowMs) {
-        int most = lost.getLast().url() == null ? LiveBacklog.LOCAL_TURN : LiveBacklog.FETCHED_TURN;
-        for (long bytes = 0; !lost.isEmpty() && bytes < LiveBacklog.TURN_BYTES && most > 0; most--) {
-            Reference file = lost.getLast();
+    /** May run on another thread. */
+    private Turn mend(List<Reference> files, boolean mayUseRoom) {
+        int dealtWith = 0;
+        for (long bytes = 0; dealtWith < files.size() && bytes < LiveBacklog.TURN_BYTES; ) {
+            Reference file = files.get(dealtWith++);
             try {
-                byte[] content =
-                        title.source.read(file, PackageFiles.MAX_FILE_BYTES).bytes();
-                title.files.mend(file, content, ownsEdition);
+                byte[] content = file.kind() == Reference.Kind.KEY
+                        ? title.source.readBeside(file)
+                        : title.source.read(file, PackageFiles.MAX_FILE_BYTES).bytes();
+                title.files.mend(file, content, mayUseRoom);
                 bytes += content.length;
             } catch (BadInput | UncheckedIOException e) {
-                if (!PackageFiles.isMissing(e) && ++failures < LiveBacklog.TRIES) {
-                    retryMs = nowMs + RETRY_MS;
-                    break;
+                if (!PackageFiles.isMissing(e)) {
+                    return new Turn(files, dealtWith, true);
                 }
             }
-            failures = 0;
-            lost.removeLast();
             title.hasReadOn.set(true);
         }
-        return lost.isEmpty();
+        return new Turn(files, dealtWith, false);
+    }
+
+    private void onTurn(Turn turn, long nowMs) {
+        turn.files.subList(turn.dealtWith, turn.files.size()).reversed().forEach(unread::addFirst);
+        if (turn.hasFailed) {
+            failed.add(Lookalike.of(turn.files.get(turn.dealtWith - 1)));
+            retryMs = nowMs + RETRY_MS;
+        }
+        needsIndex |= unread.isEmpty() && title.files.pollHasMoved();
     }
 }

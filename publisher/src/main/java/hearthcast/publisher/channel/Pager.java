@@ -1,5 +1,6 @@
 package hearthcast.publisher.channel;
 
+import java.util.Set;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.Pages.FilePage;
 import hearthcast.client.index.Pages.TextPage;
@@ -88,6 +89,11 @@ final class Pager {
     /** Every page is stored anew in the next edition, since the origins may have lost this one's. */
     void leave() {
         stored.clear();
+    }
+
+    /** Those among these keys are stored anew with the next head. Tells whether there are any. */
+    boolean forget(Set<Long> lost, int edition) {
+        return stored.values().removeIf(page -> lost.contains(page.piece.key(edition)));
     }
 
     /** Gives the index's new pages their places among the files, which have to be stored before the head that it returns. */

@@ -139,12 +139,15 @@ final class MissedPast {
         return false;
     }
 
-    /** The segments that the manifest lists before this time. */
+    /** The segments that the manifest lists before this time, and their initialisations. */
     Stream<Reference> filesUpTo(long timeMs, Mpd mpd) {
         return mpd.timed().stream()
-                .flatMap(one -> orNone(() -> timeline.listedIn(Owed.upTo(timeMs), mpd, one).stream()
-                                .map(slot -> one.reference(one.address(slot), Kind.SEGMENT))
-                                .toList())
+                .flatMap(one -> orNone(() -> Stream.concat(
+                                timeline.listedIn(Owed.upTo(timeMs), mpd, one).stream()
+                                        .map(slot -> one.reference(one.address(slot), Kind.SEGMENT)),
+                                Stream.ofNullable(one.initialization())
+                                        .map(file -> one.reference(file, Kind.ASSET).as(FileRole.INITIALIZATION)))
+                        .toList())
                         .stream());
     }
 

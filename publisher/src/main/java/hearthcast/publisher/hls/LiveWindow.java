@@ -1,5 +1,6 @@
 package hearthcast.publisher.hls;
 
+import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.Skipped;
@@ -201,6 +202,8 @@ final class LiveWindow {
     private final Sequel sequel = new Sequel();
     private boolean hasTaken;
     private boolean hasLeapt;
+    private boolean isTakenOver;
+    private long firstAtTakeover;
     /** Where the newest segment ends, if a publisher has dated it. */
     private @Nullable Instant nextDate;
 
@@ -344,7 +347,8 @@ final class LiveWindow {
         older.addAll(reading.fillers);
         length += reading.fillers.size();
         PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
-        boolean keepsAll = type != null && Set.of("EVENT", "VOD").contains(type.value());
+        boolean keepsAll = mayBeEvent(first, restarted, older, reading.entries)
+                || (type != null && Set.of("EVENT", "VOD").contains(type.value()));
         // As many stay as the encoder still lists before this run, or as fill the window that players had.
         long wanted = Math.max(runStart - first, (long) length - reading.entries.size());
         int room = keepsAll ? older.size() : Math.clamp(wanted, 0, older.size());
@@ -377,6 +381,20 @@ final class LiveWindow {
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
 
         return reading.seam;
+    }
+
+    /**
+     * An event need not say that it is one, and with {@code -hls_list_size 0} does not. So a takeover drops nothing of a long window
+     * until its encoder drops something or restarts.
+     */
+    private boolean mayBeEvent(long first, boolean restarted, List<Entry> older, List<Entry> newer) {
+        firstAtTakeover = hasTaken ? firstAtTakeover : first;
+        isTakenOver &= first == firstAtTakeover && !(hasTaken && restarted);
+        return isTakenOver
+                && Stream.concat(older.stream(), newer.stream())
+                                .mapToLong(entry -> entry.segment.durationMs())
+                                .sum()
+                        >= LiveBacklog.MOST_AT_START_MS;
     }
 
     /**
@@ -495,6 +513,7 @@ final class LiveWindow {
         spliced = !carried.isEmpty();
         leap = ahead;
         hasLeapt = ahead != null;
+        isTakenOver = true;
         targetDurationS = published.number("EXT-X-TARGETDURATION");
         return carried.stream()
                 .map(entry -> new LivePast.Had(entry.sourceSequence, entry.segment.reference(), entry.uri.placed, true))

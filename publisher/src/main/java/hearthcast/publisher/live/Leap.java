@@ -31,7 +31,9 @@ public final class Leap {
     private record Landing(long number, long sequence) {}
 
     private final InstantSource calendar;
+    /** By that calendar. */
     private final long writtenMs;
+
     private final long numbers;
     private final int breaks;
     private final boolean isWindowLost;
@@ -39,10 +41,10 @@ public final class Leap {
     private @Nullable Landing first;
 
     /** @param from the last index that is known, which may come from a disk of any age */
-    public Leap(InstantSource calendar, TitleIndex from, boolean isWindowLost) {
-        int lengths = 1 + (int) (Math.max(0, ageMs(from, calendar)) / COVERS.toMillis());
+    public Leap(InstantSource calendar, TitleIndex from, long ageMs, boolean isWindowLost) {
+        int lengths = 1 + (int) (ageMs / COVERS.toMillis());
         this.calendar = calendar;
-        this.writtenMs = from.writtenMs();
+        this.writtenMs = calendar.millis() - ageMs;
         this.numbers = (long) lengths * SEGMENTS + most(from, "#EXTINF");
         this.breaks = lengths * BREAKS + most(from, "#EXT-X-DISCONTINUITY");
         this.isWindowLost = isWindowLost;
@@ -53,14 +55,9 @@ public final class Leap {
         return Integer.toString(new SecureRandom().nextInt(1, Integer.MAX_VALUE));
     }
 
-    /** A publisher of 0.4.0 does not date its indexes. */
-    public static long ageMs(TitleIndex index, InstantSource calendar) {
-        return index.writtenMs() == 0 ? 0 : calendar.millis() - index.writtenMs();
-    }
-
     /** How much of the programme may have been on air since the last index that is known. */
     public long hiddenMs() {
-        return writtenMs == 0 ? 0 : calendar.millis() - writtenMs;
+        return calendar.millis() - writtenMs;
     }
 
     public String start() {

@@ -1,5 +1,7 @@
 package hearthcast.publisher.live;
 
+import hearthcast.publisher.read.PublishedNames;
+import java.util.regex.Pattern;
 import static hearthcast.client.index.TrackLayout.versioned;
 
 import hearthcast.client.index.Piece;
@@ -150,6 +152,26 @@ public final class LiveFiles {
         boolean is(byte[] content) {
             return content.length == size() && begins(content);
         }
+
+        /** A name may have thousands of contents, so the checksum of the {@code whole} comes before any hash. */
+        private boolean mayBe(Piece whole, byte[] content) {
+            boolean isOnePiece = pieces.size() == 1 && leadBytes() == 0 && first().checksum() != Piece.UNCHECKED;
+            return (isOnePiece ? first().checksum() == whole.checksum() : content.length >= size())
+                    && (sha256.length == 0 || begins(content));
+        }
+    }
+
+    /** What the encoder's name for some bytes has in common with the index's, whatever tokens, prefixes and versions they have. */
+    public record Lookalike(String name, long offset) {
+        private static final Pattern FOLDERS_AND_PREFIX = Pattern.compile("(?s)^(.*/)?(hearthcast-[0-9]+-[0-9]+-)*");
+
+        public static Lookalike of(Reference file) {
+            return of(file.path(), file.offset());
+        }
+
+        private static Lookalike of(String path, long offset) {
+            return new Lookalike(FOLDERS_AND_PREFIX.matcher(path).replaceFirst(""), offset);
+        }
     }
 
     /** By the index's name, then offset. */
@@ -171,8 +193,12 @@ public final class LiveFiles {
 
     private final Map<Object, Integer> owed = new HashMap<>();
     private final List<EditionPart> unsent = new ArrayList<>();
-    /** The keys of earlier editions' segments that no origin in reach had. */
+    /** The keys of segments that no origin in reach had, as this {@link #edition} lists them. */
     private final Set<Long> lost = new HashSet<>();
+
+    private final Map<Lookalike, Set<Placed>> lostFiles = new HashMap<>();
+    private int edition;
+    private boolean hasMoved;
 
     private long snapshots;
     private boolean knowsStock = true;
@@ -183,6 +209,7 @@ public final class LiveFiles {
         knowsStock = index.promising().isEmpty()
                 && index.notes().keySet().stream().noneMatch(note -> note.startsWith(LiveTitle.OWED_NOTE));
         Map<Long, Placed> bySegment = new HashMap<>();
+        Set<Piece> firsts = firstPieces(index);
         index.files().forEach((name, pieces) -> {
             int version = versionOf(name);
             newestVersions.merge(pathOf(name), version, Math::max);
@@ -190,7 +217,7 @@ public final class LiveFiles {
             for (Piece piece : pieces) {
                 onStored(piece.track(), piece.sequence());
                 var before = ofName.lastEntry();
-                boolean isRest = before != null && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
+                boolean isRest = before != null && !firsts.contains(piece.shifted(-piece.offset())) && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
                 long offset = isRest ? before.getKey() : Math.max(0, piece.offset());
                 Placed placed = isRest ? before.getValue() : bySegment.computeIfAbsent(piece.key(0), _ -> new Placed());
                 if (placed.pieces.isEmpty() || piece.offset() - offset == placed.size()) {
@@ -204,6 +231,25 @@ public final class LiveFiles {
                 ofName.put(offset, placed);
             }
         });
+    }
+
+    /** Moved to offset 0, those with which a name or a playlist's range begins. On the asset track they look like a file's rest. */
+    private static Set<Piece> firstPieces(TitleIndex index) {
+        Map<String, Set<Long>> ranges = new HashMap<>();
+        index.playlists().forEach((path, text) -> {
+            if (!TitleIndex.isMpd(text) && text.contains("BYTERANGE")) {
+                PublishedNames.read(path, text)
+                        .references()
+                        .forEach(file -> ranges.computeIfAbsent(file.path(), _ -> new HashSet<>())
+                                .add(file.offset()));
+            }
+        });
+        Set<Piece> firsts = new HashSet<>();
+        index.files().forEach((name, pieces) -> pieces.stream()
+                .filter(piece -> piece.track() == TrackLayout.ASSET_TRACK)
+                .filter(piece -> piece.offset() == 0 || ranges.getOrDefault(name, Set.of()).contains(piece.offset()))
+                .forEach(piece -> firsts.add(piece.shifted(-piece.offset()))));
+        return firsts;
     }
 
     /** What {@link #adopt(TitleIndex, long)} needs beside the files. */
@@ -249,61 +295,86 @@ public final class LiveFiles {
         return isUnsent;
     }
 
-    /** Those that hold some of its segments, but for its own. */
-    public synchronized List<Integer> earlierEditions() {
-        return inherited().map(Piece::edition).distinct().toList();
-    }
-
-    /** Takes note of which of those segments are not among these, and tells whether there are any. */
-    public synchronized boolean findLost(Set<Long> held) {
+    /**
+     * Takes note of the keys that no origin in reach has, and tells whether one of them is new.
+     *
+     * @param listedBy the edition that it writes
+     */
+    public synchronized boolean setLost(Set<Long> keys, int listedBy) {
+        Set<Long> before = Set.copyOf(lost);
+        edition = listedBy;
         lost.clear();
-        inherited()
-                .map(piece -> piece.key(0))
-                .filter(key -> !held.contains(key))
-                .forEach(lost::add);
-        return !lost.isEmpty();
+        lostFiles.clear();
+        (keys.isEmpty() ? Map.<String, NavigableMap<Long, Placed>>of() : named)
+                .forEach((name, ofName) -> ofName.forEach((offset, placed) -> {
+                    List<Long> its = placed.pieces.stream()
+                            .map(piece -> piece.key(edition))
+                            .filter(keys::contains)
+                            .toList();
+                    lost.addAll(its);
+                    if (!its.isEmpty() && placed.expiresMs == LISTED && !name.startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                        lostFiles
+                                .computeIfAbsent(Lookalike.of(pathOf(name), offset), _ -> new HashSet<>())
+                                .add(placed);
+                    }
+                }));
+        return !before.containsAll(lost);
     }
 
-    /** Whether players are offered some lost content under this name. */
-    public synchronized boolean isLost(Reference file) {
-        return versionsOf(file).anyMatch(placed -> placed.expiresMs == LISTED && isLost(placed));
+    /** Whether players are offered some lost content that this file may have. */
+    public synchronized boolean mayBeLost(Reference file) {
+        return lostFiles.containsKey(Lookalike.of(file));
+    }
+
+    /** Of those that are listed. */
+    public synchronized int countLost() {
+        return lostFiles.values().stream().mapToInt(Set::size).sum();
     }
 
     /**
-     * Sends again whichever lost pieces of that name have these bytes.
+     * Sends again whichever lost pieces have these bytes of the file.
      *
-     * @param ownsEdition false if another publisher may have used or trimmed their places on their tracks
+     * @param hasRoom false if an earlier edition's places on their tracks may be used or trimmed in this one
      */
-    public synchronized void mend(Reference file, byte[] content, boolean ownsEdition) {
-        versionsOf(file)
-                .forEach(placed -> placed.pieces.replaceAll(piece -> {
-                    if (!isLost(piece) || piece.offset() < 0 || piece.end() > content.length) {
-                        return piece;
-                    }
-                    byte[] bytes = Arrays.copyOfRange(content, (int) piece.offset(), (int) piece.end());
-                    if (piece.checksum() == Piece.UNCHECKED || !piece.matches(bytes)) {
-                        return piece;
-                    }
-                    return ownsEdition
-                                    && piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
-                                    && piece.track() != TrackLayout.KEY_TRACK
-                                    && useEarlier(piece.track(), piece.sequence())
-                            ? send(piece.track(), piece.sequence(), piece.offset(), bytes)
-                            : send(
-                                    piece.track() == TrackLayout.KEY_TRACK ? piece.track() : TrackLayout.ASSET_TRACK,
-                                    piece.offset(),
-                                    bytes);
-                }));
+    public synchronized void mend(Reference file, byte[] content, boolean hasRoom) {
+        Piece whole = Piece.of(0, content, 0, 0, false);
+        lostFiles.computeIfPresent(Lookalike.of(file), (_, candidates) -> {
+            for (Placed placed : candidates) {
+                if (placed.mayBe(whole, content)) {
+                    placed.pieces.replaceAll(piece -> isLost(piece) ? mended(placed, piece, content, hasRoom) : piece);
+                }
+            }
+            candidates.removeIf(placed -> !isLost(placed));
+            return candidates.isEmpty() ? null : candidates;
+        });
     }
 
-    private Stream<Placed> versionsOf(Reference file) {
-        return IntStream.rangeClosed(0, newestVersions.getOrDefault(file.path(), 0))
-                .mapToObj(version -> find(versioned(file.path(), version), file.offset()))
-                .filter(Objects::nonNull);
+    /** Whether a piece has been given another place since the last call. */
+    public synchronized boolean pollHasMoved() {
+        boolean had = hasMoved;
+        hasMoved = false;
+        return had;
     }
 
-    private Stream<Piece> inherited() {
-        return placed().flatMap(placed -> placed.pieces.stream()).filter(piece -> piece.edition() != Piece.OWN);
+    /** One that was led by another file's rest does without, and only its hash can vouch for it. */
+    private Piece mended(Placed placed, Piece piece, byte[] content, boolean hasRoom) {
+        int from = (int) Math.max(0, piece.offset());
+        byte[] bytes = Arrays.copyOfRange(content, from, (int) piece.end());
+        boolean isSame = piece.checksum() != Piece.UNCHECKED && piece.matches(bytes);
+        if (!isSame && placed.hashedBytes < piece.end()) {
+            return piece;
+        }
+        int track = piece.track();
+        long key = piece.key(edition);
+        boolean isMedia = track >= TrackLayout.FIRST_MEDIA_TRACK && track != TrackLayout.KEY_TRACK;
+        boolean keepsPlace = isSame
+                && (SegmentKey.title(key) == edition || (hasRoom && isMedia && useEarlier(track, piece.sequence())));
+        Piece sent = keepsPlace
+                ? send(track, piece.sequence(), from, bytes)
+                : send(isMedia ? TrackLayout.ASSET_TRACK : track, from, bytes);
+        lost.remove(key);
+        hasMoved |= sent.key(edition) != key;
+        return sent;
     }
 
     private boolean isLost(Placed placed) {
@@ -311,7 +382,7 @@ public final class LiveFiles {
     }
 
     private boolean isLost(Piece piece) {
-        return piece.edition() != Piece.OWN && lost.contains(piece.key(0));
+        return lost.contains(piece.key(edition));
     }
 
     /** By the index's name. */
@@ -559,6 +630,8 @@ public final class LiveFiles {
     /** Goes on in a new edition. What has been stored stays in {@code earlier}, and {@code unconfirmed} is to be sent again. */
     public synchronized void leave(int earlier, List<EditionPart> unconfirmed) {
         unsent.addAll(0, unconfirmed);
+        lost.clear();
+        lostFiles.clear();
         Set<List<Integer>> own = unsent.stream()
                 .map(part -> List.of(part.track(), part.sequence()))
                 .collect(Collectors.toSet());

@@ -154,6 +154,11 @@ final class ClusterStore implements EditionStore {
     }
 
     @Override
+    public Map<Integer, Long> clocks(int title) throws IOException {
+        return origins.clocks(title);
+    }
+
+    @Override
     public byte @Nullable [] read(long key) throws IOException {
         Segment segment = origins.read(key);
         // An origin whose directory is behind may still hold an earlier edition under this id.

@@ -100,6 +100,9 @@ public interface EditionStore {
         return stock(title).stream().collect(Collectors.toMap(SegmentKey::track, key -> key, Math::max));
     }
 
+    /** By its place in the cluster, the time on the calendar of each keeper of a live edition that has ever told it. */
+    Map<Integer, Long> clocks(int title) throws IOException;
+
     /** A stored segment's content. */
     byte @Nullable [] read(long key) throws IOException;
 

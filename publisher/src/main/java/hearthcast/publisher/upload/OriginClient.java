@@ -87,6 +87,7 @@ public final class OriginClient implements AutoCloseable {
     private final Map<Integer, KnownRuns> knownRuns = new ConcurrentHashMap<>();
 
     private volatile long retired;
+    private volatile boolean hasProbed;
 
     private OriginClient(ClusterDir cluster) {
         addresses = new OriginAddresses(cluster.spec().origins());
@@ -267,9 +268,6 @@ public final class OriginClient implements AutoCloseable {
 
     /** How many of the segments that a live title's newest index lists are on no origin in reach. */
     public int countLost(int title) throws IOException {
-        if (watch.all().size() == 1) {
-            return 0; // No second copy was promised.
-        }
         Long index = newest(title).get(TrackLayout.INDEX_TRACK);
         Inventory inventory = index == null ? null : Inventory.of(read(index));
         if (inventory == null) {
@@ -387,6 +385,17 @@ public final class OriginClient implements AutoCloseable {
         String path = OriginRoutes.NEWEST + "?title=" + title;
         return byTrack(calls.onKeepers(title, origin -> calls.call(origin, "GET", path, new byte[0])).stream()
                 .flatMap(json -> Arrays.stream(Json.MAPPER.readValue(json, Long[].class))));
+    }
+
+    /** See {@link EditionStore#clocks}. It waits only for the first probes. */
+    public Map<Integer, Long> clocks(int title) throws IOException {
+        if (!hasProbed) {
+            watch.awaitFirstProbes();
+            hasProbed = true;
+        }
+        Map<Integer, Long> clocks = new HashMap<>();
+        calls.keepers(title).forEach(keeper -> watch.calendarMs(keeper).ifPresent(ms -> clocks.put(keeper.index(), ms)));
+        return clocks;
     }
 
     static Map<Integer, Long> byTrack(Stream<Long> keys) {

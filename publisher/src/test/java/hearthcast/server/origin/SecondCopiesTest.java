@@ -57,6 +57,23 @@ class SecondCopiesTest {
     }
 
     @Test
+    void aPublisherKnowsEachKeepersTimeEvenAfterThatHasStopped() throws Exception {
+        long beforeMs = System.currentTimeMillis();
+        try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
+            origins.takeOver();
+            origins.heal();
+            try (OriginClient publisher = origins.publisher()) {
+                eventually("both have told it", () -> publisher.clocks(origins.edition()).size() == 2);
+                origins.stop(1);
+
+                assertThat(publisher.clocks(origins.edition()))
+                        .containsOnlyKeys(0, 1)
+                        .allSatisfy((_, ms) -> assertThat(ms).isBetween(beforeMs, System.currentTimeMillis() + 2));
+            }
+        }
+    }
+
+    @Test
     void theEndAlsoWaitsForWhatAnEarlierPublisherLeftOnOneOrigin() throws Exception {
         try (ChangingOrigins origins = new ChangingOrigins(folder, 2)) {
             origins.stop(1);

@@ -544,7 +544,8 @@ public final class OriginRoutes {
                 stalled.frozenIds(),
                 List.copyOf(repair.live().lacking().keySet()),
                 isIdle.getAsBoolean(),
-                fence.runs()));
+                fence.runs(),
+                System.currentTimeMillis()));
     }
 
     private static int term(AdminRequest request) {

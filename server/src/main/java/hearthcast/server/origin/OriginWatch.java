@@ -1,5 +1,6 @@
 package hearthcast.server.origin;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
@@ -68,6 +69,7 @@ public final class OriginWatch implements AutoCloseable {
      * @param incomplete the ids of those that it keeps and lacks some of
      * @param idle whether it has no share of the cap, as when it is cut off from the other servers
      * @param runs see {@link Fence#runs}
+     * @param calendarMs its time, or 0 from an origin of 0.6.0
      */
     public record Standing(
             long lacking,
@@ -79,9 +81,10 @@ public final class OriginWatch implements AutoCloseable {
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> frozen,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> incomplete,
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> runs) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> runs,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long calendarMs) {
         Standing(long lacking, long unshared, long relinked, boolean stuck, long writeMs) {
-            this(lacking, unshared, relinked, stuck, writeMs, true, List.of(), List.of(), false, List.of());
+            this(lacking, unshared, relinked, stuck, writeMs, true, List.of(), List.of(), false, List.of(), 0);
         }
     }
 
@@ -99,6 +102,7 @@ public final class OriginWatch implements AutoCloseable {
     private final Supplier<List<Server>> probed;
     private final Map<Server, Standing> standings = new ConcurrentHashMap<>();
 
+    private final Map<Server, Long> aheadMs = new ConcurrentHashMap<>();
     private final Map<Server, Rounds> silentIn = new ConcurrentHashMap<>();
     private final Map<Server, Rounds> answeredIn = new ConcurrentHashMap<>();
     private final Set<Server> doubted = ConcurrentHashMap.newKeySet();
@@ -189,6 +193,15 @@ public final class OriginWatch implements AutoCloseable {
     public long writeMs(Server origin) {
         Standing standing = standings.get(origin);
         return standing == null ? 0 : standing.writeMs();
+    }
+
+    /** The time on its calendar, as that would have gone on since it last told. */
+    public Optional<Long> calendarMs(Server origin) {
+        return Optional.ofNullable(aheadMs.get(origin)).map(ahead -> steadyMs() + ahead);
+    }
+
+    private static long steadyMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** Null unless it answered its last probe. */
@@ -336,7 +349,14 @@ public final class OriginWatch implements AutoCloseable {
 
     private void probe(Server origin, long round) {
         try {
-            standings.put(origin, ask(origin));
+            long askedMs = steadyMs();
+            Standing standing = ask(origin);
+            // A slow answer does not show when it was made.
+            if (standing.calendarMs != 0
+                    && (steadyMs() - askedMs <= DOUBT_AFTER.toMillis() || !aheadMs.containsKey(origin))) {
+                aheadMs.put(origin, standing.calendarMs - steadyMs());
+            }
+            standings.put(origin, standing);
             heard.add(origin);
             silentIn.remove(origin);
             answeredIn.merge(origin, new Rounds(round, round), Rounds::until);

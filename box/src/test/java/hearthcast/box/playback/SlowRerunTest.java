@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** A fetched event's recording has a gap, and a rerun makes it again. */
 @Timeout(120)
-class RemakeTest extends ChannelStage {
+class SlowRerunTest extends ChannelStage {
     private static final int SEGMENTS = 3;
 
     @AutoClose
@@ -29,7 +30,7 @@ class RemakeTest extends ChannelStage {
     private volatile Function<String, Cdn.Reply> segments =
             name -> name.equals("high-1.ts") ? Cdn.status(404) : Cdn.ok(Cdn.media(name));
 
-    RemakeTest() throws IOException {
+    SlowRerunTest() throws IOException {
         cdn.script = ask -> switch (ask.name()) {
             case "top.m3u8" ->
                 Cdn.ok(
@@ -44,7 +45,7 @@ class RemakeTest extends ChannelStage {
 
     @Test
     void itOutwaitsASourceThatIsSlowButSound() throws Exception {
-        LiveChannel again = beginARemake();
+        LiveChannel again = beginARerun();
         Set<String> asked = ConcurrentHashMap.newKeySet();
         Semaphore reached = new Semaphore(0);
         Semaphore passes = new Semaphore(0);
@@ -59,37 +60,38 @@ class RemakeTest extends ChannelStage {
         try {
             for (int left = 2 * SEGMENTS; left > 0; left--) {
                 while (!reached.tryAcquire()) {
-                    assertThat(again.poll(nowMs)).isEqualTo(State.PUBLISHING);
+                    assertThat(again.poll(nowMs)).isEqualTo(State.STARTING);
                 }
                 nowMs += 15_000;
-                assertThat(again.poll(nowMs)).isEqualTo(State.PUBLISHING);
+                assertThat(again.poll(nowMs)).isEqualTo(State.STARTING);
                 passes.release();
             }
         } finally {
             passes.release(2 * SEGMENTS);
         }
-        while (again.poll(nowMs) != State.ENDED) {
-            Thread.onSpinWait();
-        }
+        passUntil(again, State.ENDED);
 
         assertThat(cluster.text("tv/high-1.ts")).endsWith("high-1.ts");
     }
 
     @Test
     void butNotOneThatGivesNothing() throws Exception {
-        LiveChannel again = beginARemake();
+        LiveChannel again = beginARerun();
         segments = _ -> Cdn.status(404);
 
-        passUntil(again, State.ENDED);
+        assertThatThrownBy(() -> passUntil(again, State.ENDED)).hasMessageContaining("stays as it is");
 
         assertThat(cluster.current("tv").id()).isZero();
     }
 
-    private LiveChannel beginARemake() throws IOException {
+    private LiveChannel beginARerun() throws IOException {
         passUntil(publisher(), State.ENDED);
         segments = name -> Cdn.ok(Cdn.media(name));
         LiveChannel again = publisher();
-        passUntil(again, State.PUBLISHING);
+        while (notices.stream().noneMatch(notice -> notice.contains("recording lacks some"))) {
+            nowMs += 1000;
+            pass(STEP_MS);
+        }
         return again;
     }
 
