@@ -34,14 +34,44 @@ A promised name that the programme has had gets a prefix, or it would lead to th
 
 An MPD's past is listed only once all is read, since each listing makes a new start. A late start's goes into the period that is running, because ffmpeg plays only one. A leap's gets a period of its own, because a rival may have used the old one's names.
 
-`Mending` covers what the remake had covered by accident: segments that old or empty disks have lost.
-A review found two ways round it, which `LostPastTest` has. An edition whose first index was the end was never mended, so the end now waits for the listing and the mending.
-A standby that kept the edition did not finish the job, so it now takes stock whenever earlier editions are listed. It sends to the asset track, since its predecessor may have used or trimmed the old places.
+## A standing audit
 
-## What stays of `Remake`
+`Mending` first ran at two moments: in a new edition, and after a takeover of one. Readers found five ways round that: an end that came first, a standby that kept the edition, a lost page, a promised name, and an outage of the source.
+Each could have had a moment or a rule of its own. Instead it now runs all the time, and asks only one thing: **which keys does the last confirmed index need that no origin in reach has?** It does so every 20 s and a millisecond for each key, at once for a new writer, and before the end.
 
-No publisher remakes its own event any more, and the three notes and both limits are gone. The class stays for one thing that the manual promises: a later run with a finished encoder replaces a recording that has gaps, or whose start 0.6.0 dropped.
-Doing that in place would need a rule for each kind of lack, and still the check that nothing is listed before it is whole.
+- **Pages and the head** come from memory. A segment of the edition itself goes back under its own key, so no index or page changes. An earlier edition's takes its old place on its track if nothing has been trimmed, and else the asset track.
+- **Names are only a hint.** A file is read if its last step and offset match a lost one's, without tokens, versions or a promise's prefix. Its checksum decides, and its hash where that is known.
+- **No file is given up for a failure,** only for a 404 or other bytes. Failed ones come again in a later pass, with the tokens of a later listing. The encoder is asked again only when a further key is missing.
+- **"Out of reach" is treated as lost,** which costs an upload and nothing else. The next audit calls it off.
+- **A publisher that holds its end back writes an index every segment.** Without that, a standby took it for dead after 5.5 s, waited its own 14 s for the same source, and was overtaken in turn. In `LostPastTest` the two had not ended after 40 s.
+
+| Also closed, in `LostPastTest` | How |
+|---|---|
+| A standby dropped a past that was only out of reach | It asks every keeper, as a running publisher does. That rule had never covered an MPD, for either. It also renews its index every 10 s, and keeps the pages. |
+| Ranges on the asset track became gaps at a takeover | The lead said that the index must tell them from a file's rest. It already does: a piece at which a playlist's range or a name begins is no rest. |
+| Another encoder's standby left a segment or two out of an event | Found by the test above. It now takes what players have missed, as a plain start does. |
+| A takeover slid an event that does not say that it is one | Found by making `HandoverTest` strict. A window of a minute now drops nothing until the new encoder does. |
+
+## How old an index is
+
+That decides how much of another encoder is recorded, and whether a channel counts as abandoned. It was one publisher's calendar less another's: 30 s slow lost 30 s, 30 s fast repeated them, and an hour fast dropped the whole event.
+
+| Option | Why not, or why |
+|---|---|
+| A standby's own clock since it saw the channel move | A plain start has seen nothing, and old disks bring an index from before. |
+| The age of the index's file at an origin | A repair or a restored disk makes it young. |
+| Take all that the other encoder lists | It repeats the whole event. |
+| **The index notes each keeper's time, and a successor asks them again** | Chosen. Each difference is on one calendar, whatever that says. The median outvotes one that was set meanwhile, and the publishers' calendars break a tie. It rides on the probes, at about 16 bytes a keeper. |
+
+## A rerun
+
+The manual promises that a later run with a finished encoder replaces a recording that has gaps, or whose start 0.6.0 dropped. `Remake` was a second kind of publisher for that, with its own patience, and it exited with 0 when it gave up.
+It is gone. A rerun is now an ordinary start that lists its edition last, and fails as any start does. It still sends everything again. Mending in place was weighed and not built: it needs a rule for each kind of lack, and a rerun that died would leave the recording without its end.
+
+## Two tests that failed under load
+
+- **`AutoStreamTest`, a 404.** The test was wrong. A newest file that is older than its playlist by a segment, and older than the file before it, is held back for a quarter of a segment. On a busy machine a second passed between ffmpeg and the playlist, and the test polled only once. It now always has an old file, and polls twice.
+- **`WholeEventTest`, a 503.** The gateway was right. Stopping the process for 3 s at a time changed nothing, nor did random jumps of the gateway's clock by up to 25 s between requests. Stopping it for 7 s gave "it did not arrive in time", which promise 2 demands. The test makes thousands of requests, so it meets any such stall. Its player now asks once more after that answer alone, and a failure shows the answer's text. The two sightings had no text, so they may have had another cause.
 
 ## Cost
 
@@ -75,4 +105,7 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
 - If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.
 - What an encoder no longer lists, and only lost disks had, stays lost.
-- A lost page is not sent again in its edition. An ended or abandoned channel that lacks one gives way to a running encoder, but not to a finished one, since the page may only be out of reach.
+- A publisher that has never read an index, and finds none in reach, begins another programme: a standby after 30 s, and a plain start at once. So does a standby that lacks a page which only a dead publisher had.
+- A lone origin whose calendar is set between an index and its successor misleads that. In DASH, two encoders' `availabilityStartTime` decide the seam.
+- A rerun mends nothing of a recording that two encoders made.
+- An ended or abandoned channel that lacks a page gives way to a running encoder, but not to a finished one, since the page may only be out of reach.
