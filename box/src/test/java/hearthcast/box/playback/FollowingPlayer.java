@@ -1,10 +1,10 @@
 package hearthcast.box.playback;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -28,13 +28,16 @@ final class FollowingPlayer {
 
     static String get(MemoryCluster cluster, String url) throws Exception {
         HttpResponse<byte[]> answer = cluster.get("tv/" + url);
-        // A gateway whose process stands still for seconds has to refuse, by promise 2. What it lacks gets another answer.
+        // A gateway whose process stands still for seconds has to refuse, by promise 2. What it lacks gets another
+        // answer.
         if (answer.statusCode() == 503 && new String(answer.body(), UTF_8).contains("it did not arrive in time")) {
             Thread.sleep(Duration.ofSeconds(
                     answer.headers().firstValueAsLong("Retry-After").orElseThrow()));
             answer = cluster.get("tv/" + url);
         }
-        assertThat(answer.statusCode()).as("%s: %s", url, new String(answer.body(), UTF_8)).isEqualTo(200);
+        assertThat(answer.statusCode())
+                .as("%s: %s", url, new String(answer.body(), UTF_8))
+                .isEqualTo(200);
         return new String(answer.body(), UTF_8);
     }
 

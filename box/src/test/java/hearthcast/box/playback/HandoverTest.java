@@ -1,8 +1,5 @@
 package hearthcast.box.playback;
 
-import java.io.UncheckedIOException;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +18,7 @@ import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.TermUnknown;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,6 +30,8 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -655,7 +655,8 @@ class HandoverTest extends ChannelStage {
 
         assertThat(states).containsEntry(running.getLast(), State.ENDED);
         assertThat(contents())
-                .isEqualTo(IntStream.rangeClosed(0, 40).mapToObj(n -> "a 900 " + n).toList());
+                .isEqualTo(
+                        IntStream.rangeClosed(0, 40).mapToObj(n -> "a 900 " + n).toList());
     }
 
     @Test

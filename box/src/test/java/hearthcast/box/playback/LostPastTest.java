@@ -1,12 +1,5 @@
 package hearthcast.box.playback;
 
-import hearthcast.server.source.Cdn;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,15 +13,22 @@ import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.TermUnknown;
+import hearthcast.server.source.Cdn;
 import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The origins lose some of an event's past while it runs, as it ends, or as its publisher dies. */
@@ -259,7 +259,9 @@ class LostPastTest extends ChannelStage {
             pass(SEGMENT_MS);
         }
 
-        assertThat(cluster.text("tv/one.m3u8")).contains("DISCONTINUITY\n#EXTINF:2,\n#EXT-X-BYTERANGE:4@32\n").doesNotContain("GAP");
+        assertThat(cluster.text("tv/one.m3u8"))
+                .contains("DISCONTINUITY\n#EXTINF:2,\n#EXT-X-BYTERANGE:4@32\n")
+                .doesNotContain("GAP");
         assertThat(cluster.text("tv/one.ts")).startsWith("a00;a01;a02;a03;a04;a05;a06;a07;");
     }
 
@@ -336,7 +338,8 @@ class LostPastTest extends ChannelStage {
     }
 
     private static boolean isMedia(long key) {
-        return SegmentKey.track(key) >= TrackLayout.FIRST_MEDIA_TRACK && SegmentKey.track(key) < TrackLayout.DELTA_TRACK;
+        return SegmentKey.track(key) >= TrackLayout.FIRST_MEDIA_TRACK
+                && SegmentKey.track(key) < TrackLayout.DELTA_TRACK;
     }
 
     private ScriptedEncoder other() throws IOException {

@@ -1,6 +1,5 @@
 package hearthcast.box.playback;
 
-import java.util.function.Supplier;
 import hearthcast.BadInput;
 import hearthcast.box.gateway.Gateway;
 import hearthcast.box.gateway.GatewayCounter;
@@ -54,6 +53,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The real publisher and the real gateway, with a map in place of everything between them. */

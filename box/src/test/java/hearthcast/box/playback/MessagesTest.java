@@ -1,9 +1,5 @@
 package hearthcast.box.playback;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import hearthcast.server.format.Shape;
-import hearthcast.server.format.SealedSizes;
 import static hearthcast.server.source.Cdn.ok;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.read.Input;
 import hearthcast.server.format.Samples;
+import hearthcast.server.format.SealedSizes;
+import hearthcast.server.format.Shape;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +24,14 @@ class MessagesTest extends CdnStage {
     MessagesTest() throws IOException {}
 
     @ParameterizedTest
-    @CsvSource({"false, 32, false", "true, 128, false", "false, 192, true", "false, 1024, true", "false, 6000, true", "false, 6000, false"})
+    @CsvSource({
+        "false, 32, false",
+        "true, 128, false",
+        "false, 192, true",
+        "false, 1024, true",
+        "false, 6000, true",
+        "false, 6000, false"
+    })
     void oneThatLooksLikeCiphertextIsToldByItsSize(boolean isLatin, int size, boolean sizesVary) throws Exception {
         byte[] message = Arrays.copyOf(isLatin ? "Accès refusé. ".repeat(20).getBytes(ISO_8859_1) : sealed(40), size);
         cdn.script = ask -> switch (ask.name()) {
@@ -57,8 +64,12 @@ class MessagesTest extends CdnStage {
 
         assertThat(sizes.allow(shape, 1024, 2000, false)).isFalse();
         assertThat(sizes.allow(shape, 6000, 2000, false)).isFalse();
-        assertThat(sizes.allow(shape, sealed(40).length, 2000, false)).as("a still picture").isTrue();
-        assertThat(sizes.allow(shape, 64_000, 2000, false)).as("another container").isTrue();
+        assertThat(sizes.allow(shape, sealed(40).length, 2000, false))
+                .as("a still picture")
+                .isTrue();
+        assertThat(sizes.allow(shape, 64_000, 2000, false))
+                .as("another container")
+                .isTrue();
     }
 
     /** ffmpeg puts two seconds of silence in 14 packets. */

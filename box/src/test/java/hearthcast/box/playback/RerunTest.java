@@ -1,8 +1,8 @@
 package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;

@@ -1,6 +1,5 @@
 package hearthcast.box.playback;
 
-import java.util.stream.IntStream;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -390,7 +390,9 @@ class StandbyTest extends ChannelStage {
         }
 
         assertThat(track(2).values())
-                .containsAll(IntStream.range(14, 21).mapToObj(n -> "a 900 " + n + "+").toList());
+                .containsAll(IntStream.range(14, 21)
+                        .mapToObj(n -> "a 900 " + n + "+")
+                        .toList());
     }
 
     @Test

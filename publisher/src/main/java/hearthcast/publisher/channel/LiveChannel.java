@@ -1,6 +1,5 @@
 package hearthcast.publisher.channel;
 
-import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.index.TitleIndex;
@@ -8,6 +7,7 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;

@@ -1,6 +1,5 @@
 package hearthcast.publisher.channel;
 
-import java.util.Objects;
 import hearthcast.BadInput;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.TitleIndex;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -277,7 +277,8 @@ final class LiveStart {
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
         long missedMs = ageMs(from.title, from.index);
         stream = streams.get();
-        Adoption adoption = new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, missedMs, false) : null);
+        Adoption adoption =
+                new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, missedMs, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
         return null;
     }

@@ -1,8 +1,5 @@
 package hearthcast.publisher.channel;
 
-import java.nio.charset.StandardCharsets;
-import hearthcast.publisher.read.PublishedNames;
-import hearthcast.publisher.read.Mpd;
 import hearthcast.BadInput;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
@@ -18,12 +15,15 @@ import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.read.Input;
+import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.PlaylistReader;
+import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.upload.Destination;
 import hearthcast.publisher.upload.EditionPart;
 import hearthcast.publisher.upload.Superseded;
 import hearthcast.server.control.Predecessor;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -377,7 +377,8 @@ public final class LiveStream {
     /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
         TitleIndex own = Objects.requireNonNull(offeredIndex);
-        long ageMs = IndexAge.ms(own, destination.store().clocks(listing().title().id()), env.calendar());
+        long ageMs =
+                IndexAge.ms(own, destination.store().clocks(listing().title().id()), env.calendar());
         Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, ageMs, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;

@@ -1,6 +1,5 @@
 package hearthcast.publisher.channel;
 
-import java.util.Set;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.Pages.FilePage;
 import hearthcast.client.index.Pages.TextPage;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;

@@ -143,11 +143,12 @@ final class MissedPast {
     Stream<Reference> filesUpTo(long timeMs, Mpd mpd) {
         return mpd.timed().stream()
                 .flatMap(one -> orNone(() -> Stream.concat(
-                                timeline.listedIn(Owed.upTo(timeMs), mpd, one).stream()
-                                        .map(slot -> one.reference(one.address(slot), Kind.SEGMENT)),
-                                Stream.ofNullable(one.initialization())
-                                        .map(file -> one.reference(file, Kind.ASSET).as(FileRole.INITIALIZATION)))
-                        .toList())
+                                        timeline.listedIn(Owed.upTo(timeMs), mpd, one).stream()
+                                                .map(slot -> one.reference(one.address(slot), Kind.SEGMENT)),
+                                        Stream.ofNullable(one.initialization())
+                                                .map(file -> one.reference(file, Kind.ASSET)
+                                                        .as(FileRole.INITIALIZATION)))
+                                .toList())
                         .stream());
     }
 

@@ -1,6 +1,5 @@
 package hearthcast.publisher.hls;
 
-import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.Skipped;
@@ -9,6 +8,7 @@ import hearthcast.client.index.Uris;
 import hearthcast.publisher.hls.LiveHistory.Promises;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveDates;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveFiles.Placed;

@@ -1,7 +1,5 @@
 package hearthcast.publisher.live;
 
-import hearthcast.publisher.read.PublishedNames;
-import java.util.regex.Pattern;
 import static hearthcast.client.index.TrackLayout.versioned;
 
 import hearthcast.client.index.Piece;
@@ -11,6 +9,7 @@ import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.read.PackageFiles;
+import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.TrackSizes;
@@ -30,8 +29,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -217,7 +216,9 @@ public final class LiveFiles {
             for (Piece piece : pieces) {
                 onStored(piece.track(), piece.sequence());
                 var before = ofName.lastEntry();
-                boolean isRest = before != null && !firsts.contains(piece.shifted(-piece.offset())) && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
+                boolean isRest = before != null
+                        && !firsts.contains(piece.shifted(-piece.offset()))
+                        && before.getValue().isContinuedBy(piece.shifted(-before.getKey()));
                 long offset = isRest ? before.getKey() : Math.max(0, piece.offset());
                 Placed placed = isRest ? before.getValue() : bySegment.computeIfAbsent(piece.key(0), _ -> new Placed());
                 if (placed.pieces.isEmpty() || piece.offset() - offset == placed.size()) {
@@ -245,10 +246,12 @@ public final class LiveFiles {
             }
         });
         Set<Piece> firsts = new HashSet<>();
-        index.files().forEach((name, pieces) -> pieces.stream()
-                .filter(piece -> piece.track() == TrackLayout.ASSET_TRACK)
-                .filter(piece -> piece.offset() == 0 || ranges.getOrDefault(name, Set.of()).contains(piece.offset()))
-                .forEach(piece -> firsts.add(piece.shifted(-piece.offset()))));
+        index.files()
+                .forEach((name, pieces) -> pieces.stream()
+                        .filter(piece -> piece.track() == TrackLayout.ASSET_TRACK)
+                        .filter(piece -> piece.offset() == 0
+                                || ranges.getOrDefault(name, Set.of()).contains(piece.offset()))
+                        .forEach(piece -> firsts.add(piece.shifted(-piece.offset()))));
         return firsts;
     }
 

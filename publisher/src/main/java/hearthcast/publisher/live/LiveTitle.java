@@ -1,6 +1,5 @@
 package hearthcast.publisher.live;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles.Placed;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -89,6 +89,7 @@ public final class LiveTrack {
 
         /** How many later segments it was to wait for. */
         private int waitedFor;
+
         public final OptionalLong timestampMs;
 
         private Taken(Ready ready, int sequence, @Nullable Placed placed, OptionalLong timestampMs) {
@@ -619,7 +620,8 @@ public final class LiveTrack {
         title.notices.accept(file.shown() + " grew after it was listed, so some homes may lack its end. "
                 + (taken.waitedFor == behind()
                         ? "Waiting did not help"
-                        : "Later files wait until " + (behind() == 1 ? "the next is" : behind() + " more are") + " listed")
+                        : "Later files wait until " + (behind() == 1 ? "the next is" : behind() + " more are")
+                                + " listed")
                 + "; have the packager list a file only once it is whole.");
         return true;
     }

@@ -136,8 +136,9 @@ public final class PlaylistReader {
             throw new BadInput(shown() + " line " + number + ": a playlist must start with #EXTM3U");
         }
         for (PlaylistLine written : lines) {
-            boolean steersAway =
-                    written.tag().equals("EXT-X-CONTENT-STEERING") && (locator.mayFetch() || Uris.isAbsolute(Objects.toString(written.uri(), ""))) && !waysOut().keepsSteering();
+            boolean steersAway = written.tag().equals("EXT-X-CONTENT-STEERING")
+                    && (locator.mayFetch() || Uris.isAbsolute(Objects.toString(written.uri(), "")))
+                    && !waysOut().keepsSteering();
             PlaylistLine line = isLowLatency(written) || steersAway ? null : listed(written);
             if (line != null) {
                 items.add(line.isUri() ? onUri(line) : onTag(line));

@@ -394,7 +394,8 @@ public final class OriginClient implements AutoCloseable {
             hasProbed = true;
         }
         Map<Integer, Long> clocks = new HashMap<>();
-        calls.keepers(title).forEach(keeper -> watch.calendarMs(keeper).ifPresent(ms -> clocks.put(keeper.index(), ms)));
+        calls.keepers(title)
+                .forEach(keeper -> watch.calendarMs(keeper).ifPresent(ms -> clocks.put(keeper.index(), ms)));
         return clocks;
     }
 

@@ -59,7 +59,8 @@ class PathwaysTest {
                 .singleElement()
                 .asString()
                 .contains("EXT-X-CONTENT-STEERING", "--fallback");
-        Presentation read = new PackageFiles(input(Flag.PUBLIC_URLS), false).readTops().getFirst();
+        Presentation read =
+                new PackageFiles(input(Flag.PUBLIC_URLS), false).readTops().getFirst();
         assertThat(read.texts().values()).noneMatch(text -> text.contains("steer.example"));
     }
 

@@ -63,7 +63,9 @@ class SecondCopiesTest {
             origins.takeOver();
             origins.heal();
             try (OriginClient publisher = origins.publisher()) {
-                eventually("both have told it", () -> publisher.clocks(origins.edition()).size() == 2);
+                eventually(
+                        "both have told it",
+                        () -> publisher.clocks(origins.edition()).size() == 2);
                 origins.stop(1);
 
                 assertThat(publisher.clocks(origins.edition()))
