@@ -48,7 +48,7 @@ add_to_repository() {
 
 case $kind in
   all)
-    cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,prometheus} "$root"/{docs,scenarios} "$root"/*.md "$home"
+    cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,grafana,prometheus} "$root"/{docs,scenarios} "$root"/*.md "$home"
     mkdir "$home/lab"
     cp -R "$root/lab/docs" "$home/lab"
     add_runtime --generate-cds-archive

@@ -53,6 +53,24 @@ groups:
           summary: "{{ $value | humanizePercentage }} of viewers in {{ $labels.failing }} say that they are refused ({{ $labels.cause }})."
           runbook: docs/operations.md#viewers-are-refused-or-downgraded
 
+      - alert: HearthcastViewersStall
+        expr: max by (kind, name) (hearthcast_viewing_trouble_ratio and hearthcast_viewing_alarm > 0 and hearthcast_viewing_rank == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Viewers of {{ $labels.kind }} {{ $labels.name }} are stalled or refused {{ $value | humanizePercentage }} of the time."
+          runbook: docs/viewing.md#finding-a-fault
+
+      - alert: HearthcastViewersStartSlowly
+        expr: |
+          max by (kind, name) (avg_over_time(hearthcast_viewing_start_seconds{kind!="title"}[5m])) > 3
+          and on (kind, name) max by (kind, name) (hearthcast_viewing_networks) >= 100
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Viewers of {{ $labels.kind }} {{ $labels.name }} take {{ $value | humanizeDuration }} to start."
+          runbook: docs/viewing.md#finding-a-fault
+
       - alert: HearthcastBoxesLost
         expr: |
           sum by (region) (hearthcast_scheduler_boxes)

@@ -1,5 +1,15 @@
 package hearthcast.app.cli;
 
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.Server;
+import hearthcast.server.viewing.ViewingDesk;
+import hearthcast.server.viewing.ViewRow;
+import hearthcast.server.viewing.Diary;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.Collection;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
@@ -26,7 +36,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Like {@code status}, it needs no quorum of control. */
-@Command(name = "explain", description = "Says why a title is being refused, or why a box is getting no work.")
+@Command(name = "explain", description = "Says why a title is being refused, why a box is getting no work, and what a home's players got.")
 public final class ExplainCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -38,27 +48,34 @@ public final class ExplainCommand extends OperatorCommand {
     @Nullable
     Long box;
 
+    @Option(names = "--homes", description = "Lists the homes whose players fare worst.")
+    boolean listsHomes;
+
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException {
-        if ((name == null) == (box == null)) {
-            throw new BadInput("give either --title or --box");
+        if (Stream.of(name != null, box != null, listsHomes).filter(isGiven -> isGiven).count() != 1) {
+            throw new BadInput("give either --title or --box, or else --homes");
         }
         try (AdminClient client = AdminClient.operator(cluster)) {
-            Listing listing = new DirectoryFetcher(client, cluster.trust())
-                    .newestAmong(ServerSurvey.of(client, cluster.spec().servers(), TIMEOUT));
+            ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, cluster.spec().servers(), TIMEOUT);
+            Listing listing = new DirectoryFetcher(client, cluster.trust()).newestAmong(survey);
+            List<ViewRow> viewing = ViewRow.among(survey.answers().values());
             if (listing == null) {
                 throw new IOException("no server has a directory; see `hearthcast status`");
             }
             if (name != null) {
-                explainTitle(client, listing, name);
+                explainTitle(client, listing, name, viewing);
             } else if (box != null) {
                 explainBox(client, listing, box);
+                explainHome(client, listing, box, viewing);
+            } else if (!listWorstHomes(client, listing, "")) {
+                say("No home has lately told of a stall, a refusal or a lower rung.");
             }
         }
         return DONE;
     }
 
-    private void explainTitle(AdminClient client, Listing listing, String wanted) {
+    private void explainTitle(AdminClient client, Listing listing, String wanted, List<ViewRow> viewing) {
         Title title = listing.titleNamed(TitleNames.in(listing, wanted));
         if (title == null) {
             say("No title named '" + wanted + "' is published, so every request for it is refused.");
@@ -83,6 +100,45 @@ public final class ExplainCommand extends OperatorCommand {
             Explanation.ofTitle(title, !frozen.isEmpty() || !faults.isEmpty(), listing.settings(), reports, fleet)
                     .forEach(line -> say("  " + line));
         }
+        ViewingSummary.ofTitle(title.name(), viewing).forEach(this::say);
+        listWorstHomes(client, listing, "?title=" + AdminClient.encode(title.name()));
+    }
+
+    /** Returns whether there are any. */
+    private boolean listWorstHomes(AdminClient client, Listing listing, String query) {
+        List<Diary> worst = diaries(client, listing, ViewingDesk.WORST_HOMES + query).stream()
+                .filter(diary -> diary.trouble() > 0)
+                .sorted(Comparator.comparingDouble(Diary::trouble).reversed())
+                .limit(ViewingDesk.MOST_WORST_HOMES)
+                .toList();
+        if (!worst.isEmpty()) {
+            say("The homes that fare worst, by their own word on their latest two minutes:");
+            ViewingSummary.ofHomes(worst, listing).forEach(this::say);
+        }
+        return !worst.isEmpty();
+    }
+
+    private void explainHome(AdminClient client, Listing listing, long id, List<ViewRow> viewing) {
+        diaries(client, listing, ViewingDesk.HOME + "?id=" + id).stream()
+                .findFirst()
+                .map(diary -> ViewingSummary.ofHome(diary, viewing, listing))
+                .orElse(List.of("It has told of no viewing in the last ten minutes. Homes before 0.7.0 never do."))
+                .forEach(this::say);
+    }
+
+    /** The newest of each home. One that is cut off from its own region's schedulers tells any other. */
+    private Collection<Diary> diaries(AdminClient client, Listing listing, String path) {
+        List<Server> schedulers = listing.settings().spec().regions().stream()
+                .flatMap(region -> region.schedulers().stream())
+                .toList();
+        ServerSurvey<Diary[]> survey = ServerSurvey.of(client, schedulers, TIMEOUT, path, Diary[].class);
+        if (!survey.failures().isEmpty()) {
+            say("What homes told %d of the %d schedulers is missing.".formatted(survey.failures().size(), schedulers.size()));
+        }
+        return survey.answers().values().stream()
+                .flatMap(Arrays::stream)
+                .collect(Collectors.toMap(Diary::home, diary -> diary, BinaryOperator.minBy(Comparator.comparingLong(Diary::ageMs))))
+                .values();
     }
 
     private void explainBox(AdminClient client, Listing listing, long id) {

@@ -1,5 +1,8 @@
 package hearthcast.app.cli;
 
+import hearthcast.server.viewing.ViewComplaint;
+import hearthcast.server.viewing.ViewRow;
+import picocli.CommandLine.Option;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
@@ -34,15 +37,35 @@ import picocli.CommandLine.Command;
 @Command(
         name = "status",
         description =
-                "Summarises a cluster. Exits with 1 unless every server is healthy, has control's directory and serves homes, viewers are not being refused, boxes carry what they ask for, and no live title is frozen.")
+                "Summarises a cluster. Exits with 1 unless every server is healthy, has control's directory and serves homes, viewers are not being refused or stalled, boxes carry what they ask for, and no live title is frozen.")
 public final class StatusCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
     /** A change that is on its way is no fault. */
     private static final Duration SETTLE_LIMIT = Duration.ofSeconds(3);
 
+    @Option(names = "--json", description = "Prints one JSON object instead, also if no server answers.")
+    boolean isJson;
+
+    private final StatusJson json = new StatusJson();
+
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException {
+        int status = INCOMPLETE;
+        try {
+            status = survey(cluster);
+            return status;
+        } catch (IOException e) {
+            json.addProblem(String.valueOf(e.getMessage()));
+            throw e;
+        } finally {
+            if (isJson) {
+                say(json.toText(status == DONE));
+            }
+        }
+    }
+
+    private int survey(ClusterDir cluster) throws IOException {
         try (AdminClient client = AdminClient.operator(cluster)) {
             ClusterSpec spec = cluster.spec();
             ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, spec.servers(), TIMEOUT);
@@ -54,11 +77,11 @@ public final class StatusCommand extends OperatorCommand {
             if (listing != null) {
                 summarise(listing, cluster.trust().now());
                 if (!listing.settings().spec().equals(spec)) {
-                    say(cluster.specFile() + " differs from what is in force; `hearthcast apply` applies it.");
+                    show(cluster.specFile() + " differs from what is in force; `hearthcast apply` applies it.");
                     spec = listing.settings().spec();
                     survey = ServerSurvey.of(client, spec.servers(), TIMEOUT);
                 }
-                say("");
+                show("");
             }
             long version = Rollout.versionAtControl(survey);
             List<Server> answering = List.copyOf(survey.answers().keySet());
@@ -70,14 +93,33 @@ public final class StatusCommand extends OperatorCommand {
                             : Rollout.await(client, answering, version, SETTLE_LIMIT)
                                     .lagging(),
                     listing == null ? Set.of() : listing.settings().drained());
-            Sites.risks(spec).forEach(this::say);
+            Sites.risks(spec).forEach(this::show);
             boolean carrying = describeFleets(spec, survey);
-            PilotSummary.savings(survey.answers().values()).forEach(this::say);
+            PilotSummary.savings(survey.answers().values()).forEach(this::show);
             List<Server> origins =
                     spec.origins().stream().filter(answering::contains).toList();
             List<Frozen> frozen = StalledChannels.ask(client, origins, spec.origins(), TIMEOUT);
-            frozen.forEach(channel -> say(channel.sentence()));
-            return frozen.isEmpty() && carrying ? status : INCOMPLETE;
+            frozen.forEach(channel -> show(channel.sentence()));
+            frozen.forEach(channel -> json.addProblem(channel.sentence()));
+            json.addPlayed(survey.answers().values());
+            boolean playing = describeViewing(ViewRow.among(survey.answers().values()));
+            return frozen.isEmpty() && carrying && playing ? status : INCOMPLETE;
+        }
+    }
+
+    /** Returns whether there is no alarm. */
+    private boolean describeViewing(List<ViewRow> rows) {
+        ViewingSummary.ofFleet(rows).forEach(this::show);
+        rows.forEach(json::addViewing);
+        List<ViewComplaint> alarms =
+                ViewComplaint.among(rows).stream().filter(ViewComplaint::isAlarm).toList();
+        alarms.forEach(alarm -> json.addProblem(alarm.sentence()));
+        return alarms.isEmpty();
+    }
+
+    private void show(String line) {
+        if (!isJson) {
+            say(line);
         }
     }
 
@@ -96,9 +138,11 @@ public final class StatusCommand extends OperatorCommand {
             List<String> lines =
                     Stream.concat(problems.stream(), fleet.summary().stream()).toList();
             if (!lines.isEmpty()) {
-                say("\nRegion " + region.name() + (problems.isEmpty() ? ":" : " needs attention:"));
-                lines.forEach(line -> say("  " + line));
+                show("\nRegion " + region.name() + (problems.isEmpty() ? ":" : " needs attention:"));
+                lines.forEach(line -> show("  " + line));
             }
+            json.addRegion(region.name(), fleet.schedulers());
+            problems.forEach(problem -> json.addProblem(region.name() + ": " + problem));
             well &= problems.isEmpty();
         }
         return well;
@@ -106,28 +150,29 @@ public final class StatusCommand extends OperatorCommand {
 
     private void summarise(Listing listing, Trust trust) {
         ServerSettings settings = listing.settings();
+        json.addSettings(listing);
         long held = settings.cap().heldBytesPerS();
-        say("Titles       " + listing.titles().size());
-        say("Cap          " + Mbps.format(settings.cap().bytesPerS()) + " Mbps"
+        show("Titles       " + listing.titles().size());
+        show("Cap          " + Mbps.format(settings.cap().bytesPerS()) + " Mbps"
                 + (settings.cap().mayBePassed()
                         ? ", but " + Mbps.format(held) + " until every origin and scheduler confirms"
                         : ""));
-        settings.shareNotes().forEach(note -> say("             " + note));
+        settings.shareNotes().forEach(note -> show("             " + note));
         settings.gaps().stream()
                 .flatMap(gap -> gap.lowestCap().stream())
                 .filter(lowest -> lowest < settings.cap().bytesPerS())
-                .forEach(lowest -> say("             a server that missed `control resume` knew a cap of "
+                .forEach(lowest -> show("             a server that missed `control resume` knew a cap of "
                         + Mbps.format(lowest) + " Mbps; choose with `set --cap-mbps`"));
-        say("Peer upload  " + (settings.peerUpload() ? "on" : "off"));
-        say("Pilot        " + PilotSummary.share(listing));
-        say("Keys         epoch %d, %d accepted; %d boxes revoked"
+        show("Peer upload  " + (settings.peerUpload() ? "on" : "off"));
+        show("Pilot        " + PilotSummary.share(listing));
+        show("Keys         epoch %d, %d accepted; %d boxes revoked"
                 .formatted(
                         settings.keys().epoch(),
                         settings.keys().masters().size(),
                         settings.keys().revoked().size()));
         for (KeyKind kind : KeyKind.values()) {
             if (trust.accepted(kind).size() > 1) {
-                say("             %s is in use; also accepted: %s"
+                show("             %s is in use; also accepted: %s"
                         .formatted(
                                 kind.fileName(trust.inUse(kind).number()),
                                 trust.accepted(kind).stream()
@@ -141,7 +186,7 @@ public final class StatusCommand extends OperatorCommand {
     private int tabulate(
             ClusterSpec spec, ServerSurvey<ServerStatus> survey, Map<Server, String> lagging, Set<String> drained) {
         String row = "%-" + widest(spec, Server::name) + "s  %-" + widest(spec, Server::hostAndPort) + "s  %-9s  %s";
-        say(row.formatted("SERVER", "ADDRESS", "STATE", "DETAIL"));
+        show(row.formatted("SERVER", "ADDRESS", "STATE", "DETAIL"));
         int unwell = 0;
         List<Failing> findings = Failing.among(survey.answers().values());
         for (Server server : spec.servers()) {
@@ -166,11 +211,15 @@ public final class StatusCommand extends OperatorCommand {
                 state = drained.contains(server.name()) ? "drained" : "ok";
                 detail = detail(server, status);
             }
-            unwell += state.equals("ok") || state.equals("drained") ? 0 : 1;
-            say(row.formatted(server.name(), server.hostAndPort(), state, detail)
+            json.addServer(server, state, detail);
+            if (!state.equals("ok") && !state.equals("drained")) {
+                unwell++;
+                json.addProblem(server.name() + " is " + state + ": " + detail);
+            }
+            show(row.formatted(server.name(), server.hostAndPort(), state, detail)
                     .stripTrailing());
         }
-        say(
+        show(
                 unwell == 0
                         ? "\nAll servers are healthy."
                         : "\n" + unwell + " of " + spec.servers().size() + " servers need attention.");

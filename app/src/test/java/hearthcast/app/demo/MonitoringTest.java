@@ -2,6 +2,8 @@ package hearthcast.app.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.server.viewing.ViewFigure;
+import java.util.stream.Stream;
 import hearthcast.app.cli.Program;
 import hearthcast.client.index.Ffmpeg;
 import hearthcast.client.index.Tab;
@@ -25,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringTest {
     private static final Path RULES = Path.of("packaging/prometheus/alerts.yml");
+    private static final Path BOARD = Path.of("packaging/grafana/hearthcast.json");
     private static final Path RELEASED = Path.of("app/src/test/resources/hearthcast/app/demo/released-metrics.txt");
 
     @TempDir
@@ -69,6 +72,15 @@ class MonitoringTest {
                     () -> tab.evaluate("String(Math.abs(document.querySelector('video').currentTime - " + pressedAt
                                     + ") > 2)")
                             .equals("true"));
+            demo.await(
+                    "viewing figures",
+                    () -> tab.evaluate("frames[0].document.querySelector('#viewing').innerText")
+                            .contains("sample"));
+            assertThat(Json.MAPPER
+                            .readTree(demo.run("status", "--json").out())
+                            .path("viewing")
+                            .findValuesAsString("kind"))
+                    .containsExactly("all", "region", "isp", "release", "title");
             tab.evaluate("frames[0].document.querySelector('#demo').click()");
             tab.awaitText("#arrivals", "peer");
 
@@ -110,9 +122,9 @@ class MonitoringTest {
 
         // Operators' graphs and alerts rest on these. Dropping a line takes an upgrade step in the changelog.
         assertThat(all.toString().lines().map(MonitoringTest::withoutValues)).containsAll(Files.readAllLines(RELEASED));
-        assertThat(matches("(hearthcast_\\w+)", Files.readString(RULES)))
+        assertThat(matches("(hearthcast_\\w+)", Files.readString(RULES) + Json.MAPPER.readTree(BOARD)))
                 .isNotEmpty()
-                .isSubsetOf(matches("(?m)^(hearthcast_\\w+)", all.toString()));
+                .isSubsetOf(matches("(?m)^(hearthcast_\\w+)", all + viewingGauges()));
         assertThat(matches("\\b(?:f|all)\\.([a-z]+_\\w+)", page)).isNotEmpty().isSubsetOf(figures.propertyNames());
     }
 
@@ -202,6 +214,13 @@ class MonitoringTest {
                 "a DASH picture",
                 () -> tab.evaluate("String(document.querySelector('video').currentTime > 1)")
                         .equals("true"));
+    }
+
+    /** A figure that no home has reported lately is absent. */
+    private static String viewingGauges() {
+        return Stream.of(ViewFigure.values())
+                .map(figure -> "hearthcast_viewing_" + figure.label() + "\n")
+                .collect(Collectors.joining());
     }
 
     /** A scraped line's name and labels. A label keeps its value only if that is one of a fixed set of words. */

@@ -210,3 +210,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="HearthcastServerFailsHomes", failing="origin-1", cause="held_back"}', value: 1}
           - {labels: '{alertname="HearthcastHomesRefused", failing="shore", cause="cap_full"}', value: 1}
+
+  - name: the worst cohort pages once enough networks agree, and slow starts make a ticket
+    interval: 30s
+    input_series:
+      - {series: 'hearthcast_viewing_trouble_ratio{kind="title", name="film"}', values: 0.4x40}
+      - {series: 'hearthcast_viewing_rank{kind="title", name="film"}', values: 1x40}
+      - {series: 'hearthcast_viewing_alarm{kind="title", name="film"}', values: 0x10 1x30}
+      - {series: 'hearthcast_viewing_start_seconds{kind="isp", name="Redline"}', values: 5x40}
+      - {series: 'hearthcast_viewing_networks{kind="isp", name="Redline"}', values: 500x40}
+      - {series: 'hearthcast_viewing_start_seconds{kind="isp", name="Tiny"}', values: 50x40}
+      - {series: 'hearthcast_viewing_networks{kind="isp", name="Tiny"}', values: 1x40}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname, name) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="HearthcastViewersStall", name="film"}', value: 1}
+          - {labels: '{alertname="HearthcastViewersStartSlowly", name="Redline"}', value: 1}

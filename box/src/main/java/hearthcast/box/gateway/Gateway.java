@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.box.viewing.Sittings;
 import hearthcast.BadInput;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.cluster.Hosts;
@@ -57,6 +58,7 @@ public final class Gateway implements AutoCloseable {
         reloaders = new Reloaders(playersFile, System::nanoTime);
         var _ = loop.scheduleWithFixedDelay(reloaders::save, SAVE_PLAYERS_S, SAVE_PLAYERS_S, TimeUnit.SECONDS);
         responder = new Responder(fetcher, pilot, settings, reloaders);
+        var _ = loop.scheduleWithFixedDelay(responder::countViewers, Sittings.TICK_MS, Sittings.TICK_MS, TimeUnit.MILLISECONDS);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)

@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.box.viewing.Sittings;
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.client.CutOffException;
 import hearthcast.client.RefusedException;
@@ -37,11 +38,13 @@ final class Responder {
     private final Reloaders reloaders;
     private final FallbackMpds fallbackMpds = new FallbackMpds();
     private final Pilot pilot;
+    private final Sittings sittings;
     private final Counters<GatewayCounter> counters = new Counters<>(GatewayCounter.class);
 
     Responder(SegmentFetcher fetcher, Pilot pilot, GatewaySettings settings, Reloaders reloaders) {
         this.reloaders = reloaders;
         this.pilot = pilot;
+        sittings = new Sittings(pilot.played().viewing());
         admission = new Admission(
                 settings.origins(), settings.hosts(), new HomeNetwork(settings.networks(), HomeNetwork::ofThisHost));
         forSegments = new Memory(Math.min(MOST_SEGMENT_BYTES, settings.heapBytes() / SEGMENT_PARTS));
@@ -53,6 +56,11 @@ final class Responder {
 
     Counters<GatewayCounter> counters() {
         return counters;
+    }
+
+    /** Call every {@link Sittings#TICK_MS}. */
+    void countViewers() {
+        sittings.onTick(Visit.nowMs());
     }
 
     /** Throws {@link IOException} if the connection has to be dropped. */
@@ -72,10 +80,13 @@ final class Responder {
                     .set("Access-Control-Max-Age", PREFLIGHT_LASTS_S);
             reply.noContent();
         } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
+            Visit visit = new Visit(sittings, request);
             try {
-                get(request, reply);
+                get(request, reply, visit);
             } catch (Unavailable e) {
-                refuse(e, request, reply);
+                refuse(e, request, reply, visit);
+            } finally {
+                visit.end();
             }
         } else {
             reply.headers().set("Allow", METHODS);
@@ -84,7 +95,7 @@ final class Responder {
     }
 
     /** Only a home that is left out or cut off uses the fallback. A refusal never leads there, or a storm would melt it. */
-    private void get(Request asked, Reply reply) throws IOException, InterruptedException, Unavailable {
+    private void get(Request asked, Reply reply, Visit visit) throws IOException, InterruptedException, Unavailable {
         Title named = titles.title(asked.target(), asked.patience());
         Request request = named == null ? asked : reloaders.recall(asked, named);
         Target target = request.target();
@@ -110,6 +121,7 @@ final class Responder {
             return;
         }
         starts.onRequest(title, target);
+        visit.onTitle(title, titles.open(title).lastIndex());
         try {
             Found found = streams.find(title, request, fallback != null);
             if (found instanceof Found.Text) {
@@ -128,6 +140,7 @@ final class Responder {
                 found = fallbackMpds.afterCut(found, title, last.index(), fallback, request);
             }
             send(found, fallback, request, reply);
+            visit.onSent(found, title, titles.open(title).lastIndex());
         } catch (Unavailable e) {
             if (reply.isStarted() || titles.isListed(title)) {
                 titles.onRefused(e);
@@ -195,7 +208,7 @@ final class Responder {
         reply.text(HttpResponseStatus.NOT_FOUND, why);
     }
 
-    private void refuse(Unavailable cause, Request request, Reply reply) throws IOException, InterruptedException {
+    private void refuse(Unavailable cause, Request request, Reply reply, Visit visit) throws IOException, InterruptedException {
         Duration waited = reply.isStarted() ? null : request.patience().awaitNextRound();
         if (waited != null && request.hasSpentItsRedirects()) {
             reply.goOn();
@@ -206,6 +219,7 @@ final class Responder {
                     HttpResponseStatus.TEMPORARY_REDIRECT, request.target().again(waited));
             return;
         }
+        visit.onRefused();
         count(GatewayCounter.UNAVAILABLE, 1);
         if (cause.mayBeOverload()) {
             pilot.played().experience().onRefused();

@@ -54,6 +54,13 @@ public final class Metrics {
         }
     }
 
+    /** For gauges whose labels come and go: these values, by their labels, take the place of all of this name. */
+    public void replaceGauges(String name, String help, Map<List<String>, Double> values) {
+        Family family = new Family(help, false, new ConcurrentSkipListMap<>());
+        values.forEach((labels, value) -> family.series.put(Labels.of(labels.toArray(String[]::new)), () -> value));
+        families.put(name, family);
+    }
+
     /** Stops reporting every series that has all these labels. */
     public void forget(String... labels) {
         List<Label> all = Labels.of(labels).stream().toList();

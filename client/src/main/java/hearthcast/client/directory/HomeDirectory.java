@@ -96,6 +96,9 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private volatile boolean hasFailed;
     private volatile boolean isInTouch;
 
+    /** When the poll that a scheduler asked for is due. Earlier ones follow what viewers do, so their samples would be biased. */
+    private volatile long sampleDueMs = Long.MIN_VALUE;
+
     // The polling thread owns these, and lends the sources to one round at a time.
     private final HomeSources sources;
     private final NewsWatch watch;
@@ -408,9 +411,13 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         }
         markReadyIfListed();
         if (!reply.mayWatch()) {
-            timer.await(reply.offer().pollAfterMs());
+            // A look-up does not put off the poll that was due, or no sample of viewing would ever hold a start.
+            long dueMs = nowMs() + reply.offer().pollAfterMs();
+            sampleDueMs = nowMs() >= sampleDueMs ? dueMs : Math.min(sampleDueMs, dueMs);
+            timer.await(sampleDueMs - nowMs() + 1);
             return;
         }
+        sampleDueMs = Long.MIN_VALUE;
         watch.keepAt(source, listing().levelIn);
         for (long leftMs = WATCHING_POLLS_APART_MS;
                 leftMs > 0 && !timer.await(WATCHING_REPORTS_APART_MS) && report(source, false);
@@ -551,7 +558,8 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
                 revocation.review(current.id(), listing(), client, source);
                 played.repeatAll(client, current, Thread::startVirtualThread);
             }
-            return !(hasPolled || played.hasNews() || experience.hasNews())
+            boolean hasSample = nowMs() >= sampleDueMs && played.sampleViewing();
+            return !(hasPolled || hasSample || played.hasNews() || experience.hasNews())
                     || played.tell(client, source, current, listing());
         }
     }

@@ -2,6 +2,9 @@ package hearthcast.client.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hearthcast.client.viewing.RecentViewing;
+import hearthcast.client.viewing.ViewSample;
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
@@ -83,6 +86,7 @@ public final class Played {
      * @param unconfirmed what was in earlier reports that had no answer, and may have been counted
      * @param isDoubted whether this is a repeat of one that other reports give as unconfirmed
      * @param words the home's {@link Experience}, but for a repeat
+     * @param viewing one at most, and none in a repeat, since it would be stale
      */
     public record Report(
             long home,
@@ -99,7 +103,19 @@ public final class Played {
             @JsonSetter(nulls = Nulls.AS_EMPTY) Boolean isDoubted,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
-            List<Long> words) {}
+            List<Long> words,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
+            List<ViewSample> viewing) {
+        /** With this sample, or what fits of it. */
+        Report with(ViewSample sample) {
+            return Stream.of(sample, sample.withoutMinutes())
+                    .map(some -> new Report(home, epoch, number, ageMs, counts, editions, tallies, unconfirmed, isDoubted, words, List.of(some)))
+                    .filter(report -> Json.MAPPER.writeValueAsBytes(report).length <= MAX_REPORT_BYTES)
+                    .findFirst()
+                    .orElse(this);
+        }
+    }
 
     /** All that one start of a scheduler had been told when it answered a report, sealed under the epoch's master key. */
     public record Tally(String scheduler, double startedS, Map<Count, Long> counts, int epoch, long seal) {
@@ -115,6 +131,7 @@ public final class Played {
     }
 
     private final Experience experience = new Experience(Loop::nowUs);
+    private final RecentViewing viewing = new RecentViewing(() -> Loop.nowUs() / 1_000);
     private final Set<Integer> editions = ConcurrentHashMap.newKeySet();
 
     private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
@@ -140,6 +157,9 @@ public final class Played {
 
     private @Nullable URI toldLast;
 
+    /** For the next report. The polling thread's own. */
+    private Optional<ViewSample> sample = Optional.empty();
+
     public void add(Count count, long amount) {
         totals.addAndGet(count.ordinal(), amount);
     }
@@ -155,6 +175,16 @@ public final class Played {
 
     public Experience experience() {
         return experience;
+    }
+
+    public RecentViewing viewing() {
+        return viewing;
+    }
+
+    /** Returns whether there is anything to tell of it. */
+    boolean sampleViewing() {
+        sample = viewing.take();
+        return sample.isPresent();
     }
 
     void addEdition(int title) {
@@ -195,6 +225,8 @@ public final class Played {
 
     /** What does not arrive goes into the next report. Returns false if the scheduler has failed. */
     boolean tell(AdminClient client, URI scheduler, Credentials me, Excerpt listing) {
+        Optional<ViewSample> viewed = sample;
+        sample = Optional.empty();
         if (!repeat(client, scheduler, me)) {
             return false;
         }
@@ -210,13 +242,15 @@ public final class Played {
         List<Integer> inUse = editions.stream().limit(EDITIONS_PER_REPORT).toList();
         if (inUse.isEmpty()
                 && doubts.isEmpty()
+                && viewed.isEmpty()
                 && news.values().stream().noneMatch(amount -> amount > 0)
                 && !hasMovedTo(scheduler)
                 && !experience.hasNews()) {
             return true;
         }
-        Report report =
-                new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false, experience.tell());
+        Report bare =
+                new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false, experience.tell(), List.of());
+        Report report = viewed.map(bare::with).orElse(bare);
         long sentNs = System.nanoTime();
         try {
             byte[] tally = send(client, scheduler, me, report);
@@ -271,7 +305,7 @@ public final class Played {
                                 List.of(),
                                 old.report.unconfirmed,
                                 old.isDoubted.get(),
-                                List.of()));
+                                List.of(), List.of()));
             } else {
                 doubt(old);
             }

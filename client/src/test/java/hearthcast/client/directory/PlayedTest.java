@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.viewing.ViewSample;
+import hearthcast.client.viewing.Stint;
+import java.util.Collections;
+import java.util.Arrays;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
@@ -125,7 +129,7 @@ class PlayedTest {
         Played counted = new Played();
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 7L);
         var repeat = new Played.Report(
-                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere, List.of());
+                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere, List.of(), List.of());
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);
@@ -142,6 +146,18 @@ class PlayedTest {
         assertThatThrownBy(() -> collect(counted, report.formatted("").getBytes(UTF_8)))
                 .hasMessageContaining("before 0.6.0");
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 7L);
+    }
+
+    @Test
+    void aSampleOfViewingNeverMakesAReportTooLongForTheLastRelease() {
+        int[] numbers = new int[12];
+        Arrays.fill(numbers, 1 << 20);
+        List<Stint> stints = Collections.nCopies(6, new Stint(numbers));
+        var bare = new Played.Report(1, 0, 1L, 0L, Map.of(), List.of(), List.of(), Map.of(), false, List.of(), List.of());
+        Played.Report report = bare.with(new ViewSample("0.7.0", 1, stints, stints));
+
+        assertThat(Json.MAPPER.writeValueAsBytes(report)).hasSizeLessThanOrEqualTo(1_024);
+        assertThat(report.viewing().getFirst().titles()).hasSize(ViewSample.MOST_TITLES);
     }
 
     private static double unconfirmedFromPeers(Played counted) {

@@ -1,5 +1,6 @@
 package hearthcast.server.control;
 
+import hearthcast.server.viewing.ViewingWatch;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -188,6 +189,7 @@ public final class ControlServer implements AutoCloseable {
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
         HomeWatch watch = resources.add(
                 new HomeWatch(AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
+        resources.add(new ViewingWatch(AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
         resources
                 .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null, watch::heldBack))
                 .serve(admin);

@@ -20,6 +20,7 @@ public record FleetHealth(List<ServerStatus> schedulers) {
     /** Longer than a run, since a holder reports a good connection only when its run ends. */
     public static final Duration RECENT = Duration.ofMinutes(3);
 
+    public static final String BOXES_OVERDUE = "scheduler_boxes_overdue";
     public static final String CONNECTED = "connected";
     public static final String UNREACHABLE = "unreachable";
 
@@ -48,7 +49,8 @@ public record FleetHealth(List<ServerStatus> schedulers) {
     /** Why the boxes carry next to nothing, unless they do, or nobody has asked them to. */
     public Optional<String> problem() {
         double tried = sum(CONNECTIONS);
-        if (sum("scheduler_uploads_off") + sum("scheduler_uploads_resuming") > 0) {
+        boolean areRejoining = sum("scheduler_uploads_resuming") > 0 && (boxes() > 0 || sum(BOXES_OVERDUE) == 0);
+        if (sum("scheduler_uploads_off") > 0 || areRejoining) {
             return Optional.empty();
         }
         if (tried >= ENOUGH_CONNECTIONS && sum(CONNECTIONS, CONNECTED) < LEAST_SUCCESS * tried) {

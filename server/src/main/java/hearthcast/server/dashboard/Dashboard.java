@@ -52,7 +52,7 @@ public final class Dashboard implements AutoCloseable {
                 "/hearthcast/server/dashboard/",
                 "site.css",
                 "page.js",
-                "verdict.js",
+                "verdict.js", "viewing.js",
                 "dashboard.js",
                 "icon.svg");
         Assets.serveByName(

@@ -48,6 +48,7 @@ record Figure(String metric, Kind kind, List<String> labels, String prefix) {
             sum("scheduler_homes_other_version"),
             max("scheduler_uploads_off"),
             max("scheduler_uploads_resuming"),
+            max("scheduler_boxes_overdue"),
             sum("scheduler_slots"),
             sum("scheduler_leased_slots"),
             max("scheduler_shortage"),

@@ -1,5 +1,7 @@
 package hearthcast.server.dashboard;
 
+import hearthcast.server.viewing.ViewComplaint;
+import hearthcast.server.viewing.ViewRow;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
@@ -48,6 +50,8 @@ final class History {
             List<String> borrowers,
             List<ServerRow> servers,
             List<Complaint> complaints,
+            List<ViewRow> viewing,
+            List<ViewComplaint> viewComplaints,
             int homes,
             List<Frame> frames) {}
 
@@ -63,6 +67,7 @@ final class History {
     private double cap;
     private long loweredNs = Times.LONG_AGO;
     private List<Failing> findings = List.of();
+    private List<ViewRow> viewing = List.of();
 
     /** Processes are named by their metrics URLs. */
     History(ClusterSpec spec, List<URI> homes) {
@@ -77,6 +82,7 @@ final class History {
         shareWordOfSchedulers(answers);
         long cappedForNs = followCap(atNs, answers, frame);
         findings = Failing.among(statuses(spec.controls(), answers).toList());
+        viewing = ViewRow.among(statuses(spec.controls(), answers).toList());
         boolean hasControl = canCommit(spec.controls(), answers);
         for (Server server : spec.servers()) {
             ServerStatus status = answers.get(server.metricsUri());
@@ -127,6 +133,8 @@ final class History {
                 findings.stream()
                         .map(one -> new Complaint(one.sentence(), one.isOfViewers()))
                         .toList(),
+                viewing,
+                ViewComplaint.among(viewing),
                 homes.size(),
                 frames.stream().filter(frame -> !isKnown || frame.atMs > atMs).toList());
     }

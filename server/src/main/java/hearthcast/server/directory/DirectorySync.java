@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import hearthcast.server.viewing.ViewingDesk;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -424,6 +425,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         Played played = new Played();
         played.reportTo(admin.metrics(), Played.BYTES, Played.HANDOVERS);
         played.reportUnconfirmedTo(admin.metrics());
+        ViewingDesk viewing = ViewingDesk.serve(admin, this::listing, this::isps, () -> Loop.nowUs() / 1_000);
         PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
         listener.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
             Played.Report report = request.json(Played.Report.class);
@@ -433,7 +435,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                 }
             }
             if (report.ageMs() == 0) {
-                voices.hear(report.home(), Addresses.ofSender(request.caller()), report.words());
+                long address = Addresses.ofSender(request.caller());
+                voices.hear(report.home(), address, report.words());
+                report.viewing().stream().limit(1).forEach(sample -> viewing.hear(report.home(), address, sample));
             }
             Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
             return tally == null ? AdminReply.empty() : AdminReply.json(tally);

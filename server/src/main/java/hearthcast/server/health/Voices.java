@@ -135,7 +135,7 @@ public final class Voices implements Hearing {
     }
 
     /** A /24 or a /48, which is the least that can be routed apart, and the most that one subscriber has. */
-    private static long network(long address) {
+    public static long network(long address) {
         return Address.isIpv6(address) ? ~(Address.high(address) >>> 16) : Address.ipv4(address) >>> 8;
     }
 }

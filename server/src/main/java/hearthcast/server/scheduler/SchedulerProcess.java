@@ -1,5 +1,6 @@
 package hearthcast.server.scheduler;
 
+import java.time.Duration;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
@@ -27,6 +28,9 @@ public final class SchedulerProcess implements AutoCloseable {
     static final String EXPLAIN_BOX = "/explain/box";
 
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerProcess.class);
+
+    /** A box that runs has polled and beaten by then, or in a large fleet some have. */
+    private static final Duration FIRST_BOX_BACK = Duration.ofSeconds(30);
 
     private final Resources resources;
     private final List<ShardHost> shards = new CopyOnWriteArrayList<>();
@@ -84,6 +88,11 @@ public final class SchedulerProcess implements AutoCloseable {
                         "scheduler_uploads_resuming",
                         "1 while boxes rejoin after uploads were off, and the recent counts still cover that time.",
                         () -> uploadsOn && System.nanoTime() - resumedNs < FleetHealth.RECENT.toNanos() ? 1 : 0);
+        admin.metrics()
+                .gauge(
+                        FleetHealth.BOXES_OVERDUE,
+                        "1 unless uploads were off so lately that no box need have come back yet.",
+                        () -> uploadsOn && System.nanoTime() - resumedNs > FIRST_BOX_BACK.toNanos() ? 1 : 0);
         admin.ready();
         LOG.info("{} is running {} shard(s) from {}", me.name(), shards.size(), me.hostAndPort());
     }

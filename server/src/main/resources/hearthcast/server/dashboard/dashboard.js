@@ -3,6 +3,7 @@ import {
   BUDGET_MS, MOST_LOWERED, capUsed, capWords, connections, decisionMs, egress, follow, lagMs, loweredShare, played, refusals,
   refusedShare, shareFrom, strains, supply,
 } from "./verdict.js";
+import { drawViewing } from "./viewing.js";
 
 const LEAST_SPAN_S = 120;
 const MOST_SPAN_S = 600;
@@ -58,9 +59,11 @@ function drawTiles(all, f, region) {
     : f.scheduler_uploads_off > 0 ? "with uploads off" : `with ${number(f.scheduler_boxes)} boxes lending`;
   const rest = ["central", "fallback"].filter((source) => played(f, source) > 0)
     .map((source) => `; ${percent(shareFrom(f, source))} ${source}`).join("");
+  const told = view.viewing.find(({ cohort }) => (region === null ? cohort.kind === "ALL" : cohort.kind === "REGION" && cohort.name === region));
+  const refused = view.homes > 0 ? refusedShare(f) : told?.figures.refused_ratio;
   $("#tiles").replaceChildren(
     tile("Played from peers", percent(shareFrom(f, "peer")), `last 30 s${rest}`),
-    tile("Refused per 100,000", number(refusedShare(f) * 1e5), "last 30 s, sampled", refusedShare(f) > 0 && "bad"),
+    tile("Refused per 100,000", number(refused * 1e5), "last 30 s, sampled", refused > 0 && "bad"),
     tile("Cap in use", percent(capUsed(all)), cap, strained.cap && "warn"),
     tile("Asks a second", number(f.scheduler_asks_first), lending),
     decisionTile(region, strained.decision),
@@ -193,6 +196,7 @@ function draw() {
   const region = chosenRegion();
   const figures = figuresOf(now, region);
   drawTiles(now.all, figures, region);
+  drawViewing(view.viewing);
   drawSavings(now.all, figures);
   const rows = view.regions.length > 1 ? [null, ...view.regions] : view.regions;
   const focused = [...$("#regions").querySelectorAll("a")].indexOf(document.activeElement);
@@ -207,7 +211,7 @@ function draw() {
     : `Counted by the schedulers of ${region}, for every viewer there. Egress and the ledger are the whole cluster's.`;
   $("#home-charts").hidden = view.homes === 0;
   $("#about-homes").textContent = view.homes === 0
-    ? "Only homes know this. Start some boxes with --metrics, and give the dashboard their addresses with --homes."
+    ? "For these charts, start some boxes with --metrics, and give the dashboard their addresses with --homes."
     : `From a sample of ${number(view.homes)} homes, of which ${number(figures.home_info ?? 0)} ` +
       `answer${region === null ? "" : ` from ${region}`}.`;
 }

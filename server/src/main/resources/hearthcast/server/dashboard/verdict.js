@@ -86,7 +86,8 @@ function carriesNothing(f) {
 export function supply(f) {
   if (f.scheduler_boxes === undefined) return ["bad", "no scheduler"];
   if (f.scheduler_uploads_off > 0) return ["warn", "uploads off"];
-  if (f.scheduler_boxes === 0) return f.scheduler_uploads_resuming > 0 ? ["warn", "rejoining"] : ["bad", "no boxes"];
+  const areAwaited = f.scheduler_uploads_resuming > 0 && !(f.scheduler_boxes_overdue > 0);
+  if (f.scheduler_boxes === 0) return areAwaited ? ["warn", "none back yet"] : ["bad", "no boxes"];
   if (carriesNothing(f) && !(f.scheduler_uploads_resuming > 0)) return ["bad", "carries nothing"];
   return f.scheduler_shortage > 0 ? ["warn", "short"] : ["good", "enough"];
 }
@@ -95,7 +96,7 @@ export function supply(f) {
 function alarms(view, { all, regions }) {
   const where = (test) => view.regions.filter((name) => test(regions[name] ?? {}, name)).join(", ");
   const supplied = (words) => where((f) => supply(f)[1] === words);
-  const [rejoining, boxless, idle] = ["rejoining", "no boxes", "carries nothing"].map(supplied);
+  const [rejoining, boxless, idle] = ["none back yet", "no boxes", "carries nothing"].map(supplied);
   const mayBorrow = (name) => view.borrowers.includes(name) && all.scheduler_boxes > 0;
   const unscheduled = where((f, name) => f.scheduler_boxes === undefined && !mayBorrow(name));
   const borrowing = where((f, name) => f.scheduler_boxes === undefined && mayBorrow(name));
@@ -132,12 +133,13 @@ function alarms(view, { all, regions }) {
       [boxless, "bad", `Viewers in ${boxless} have no boxes, and depend on central or other regions`],
       [idle, "bad", `Boxes in ${idle} carry next to nothing: viewers cannot reach them, or what they hold`],
       [noOrigin, "bad", "No origin answers: only what boxes hold can play"],
+      ...view.viewComplaints.map(({ sentence, isAlarm }) => [true, isAlarm ? "bad" : "warn", sentence]),
       [all.homes_lost > MOST_LOST * all.homes_playing, "warn",
         `${number(all.homes_lost)} of ${number(all.homes_playing)} sampled homes that were playing stopped answering`],
       [refused > 0 && isOver, "warn", `${percent(refused)} of sampled requests were refused in the last 30 s${since}`],
       [borrowing, "warn", `No scheduler answers in ${borrowing}: viewers there get only what other regions' boxes can send`],
       [isFallingBack && !unscheduled, "warn", "Some viewers reach no scheduler, and are sent to the fallback"],
-      [rejoining, "warn", `Uploads are on again, and boxes in ${rejoining} are rejoining`],
+      [rejoining, "warn", `Uploads are on again, but no box in ${rejoining} has come back yet`],
       [strangers > 0, "warn", `Up to ${number(strangers)} homes speak another version of the protocol, and get no service`],
       [all.scheduler_uploads_off > 0, "warn", "Uploads are off: viewers get only what central can send"],
       [all.viewer_requests_open > 0 && Number.isNaN(refused) && !isFallingBack, "warn", "Sampled viewers are waiting, and have got nothing yet"],

@@ -358,7 +358,7 @@ class DashboardPageTest {
         levels.putAll(Map.of("scheduler_uploads_resuming", 1.0, "scheduler_recent_asks_first", 500.0));
         show();
 
-        assertThat(header()).isEqualTo("warn: Uploads are on again, and boxes in north are rejoining");
+        assertThat(header()).isEqualTo("warn: Uploads are on again, but no box in north has come back yet");
     }
 
     @Test
@@ -419,6 +419,49 @@ class DashboardPageTest {
                 .contains("at its cap");
     }
 
+    @Test
+    void deadBoxesAreNotSaidToBeOnTheirWayBack() throws Exception {
+        loseBoxes();
+        levels.putAll(Map.of("scheduler_uploads_resuming", 1.0, "scheduler_boxes_overdue", 1.0));
+        show();
+
+        assertThat(header()).startsWith("bad: Viewers in north have no boxes");
+    }
+
+    @Test
+    void aStallingTitleIsNamedAndItsNameStaysText() throws Exception {
+        String name = "<img src><b>Film</b>";
+        addViewing("all", "", 1, 1_000, 0.01);
+        addViewing("isp", "Redline", 1, 600, 0.01);
+        addViewing("title", name, 1, 20, 0.4);
+        for (int rank = 2; rank <= 5; rank++) {
+            addViewing("title", "other" + rank, rank, 200, 0);
+        }
+        show();
+
+        assertThat(header())
+                .isEqualTo("bad: Viewers of title " + name + " are stalled for 40% of the time (in 8 of 20 networks)");
+        assertThat(tab.text("#viewing"))
+                .containsPattern("(?s)Redline.*" + name + "\\s+400\\s+40%.*other3")
+                .doesNotContain("other4");
+        assertThat(tab.evaluate("String(document.querySelectorAll('#viewing img, #viewing b, #health *').length)"))
+                .isEqualTo("0");
+        tab.click("#more-TITLE");
+        tab.awaitText("#viewing", "other5");
+    }
+
+    private void addViewing(String kind, String name, int rank, double networks, double stalled) {
+        Map.of(
+                        "rank", (double) rank,
+                        "viewers", 20 * networks,
+                        "networks", networks,
+                        "troubled_networks", stalled * networks,
+                        "trouble_ratio", stalled,
+                        "stalled_ratio", stalled,
+                        "alarm", stalled > 0.1 ? 1.0 : 0.0)
+                .forEach((figure, value) -> levels.put("viewing_" + figure + ":kind=" + kind + ":name=" + name, value));
+    }
+
     private void playNothing() {
         rates.replaceAll((key, rate) -> key.contains("_bytes:") ? 0 : rate);
     }
@@ -447,7 +490,7 @@ class DashboardPageTest {
                             status(
                                     server.role() == Role.SCHEDULER
                                             ? "scheduler|directory|reserved|cap"
-                                            : server.role().label() + "|cap|homes",
+                                            : server.role().label() + "|cap|homes|viewing",
                                     second,
                                     leads));
                 }

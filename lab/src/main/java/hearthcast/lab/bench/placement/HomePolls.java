@@ -2,6 +2,9 @@ package hearthcast.lab.bench.placement;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewSample;
+import java.util.Collections;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.Played;
@@ -22,6 +25,13 @@ import java.util.concurrent.atomic.LongAdder;
 final class HomePolls {
     private static final int PATIENCE_MS = 4_000;
     private static final double VIEWING_SHARE = 11.0 / 14;
+
+    private static final Stint MINUTE = new Stint(new int[] {1, 60_000, 500, 15, 0, 1, 57_200, 1, 1, 700});
+    private static final ViewSample VIEWED = new ViewSample(
+            "0.7.0",
+            DirectoryOffer.MAX_POLL_MS,
+            List.of(new Stint(new int[] {1, 10_000, 0, 3, 0, 0, 12_000})),
+            Collections.nCopies(ViewSample.MINUTES, MINUTE));
 
     private final RegionHomes fleet;
     private final int schedulers;
@@ -83,7 +93,7 @@ final class HomePolls {
                 List.of(),
                 Map.of(),
                 false,
-                List.of()));
+                List.of(), List.of(VIEWED)));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);
     }

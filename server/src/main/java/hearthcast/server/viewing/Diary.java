@@ -1,0 +1,50 @@
+package hearthcast.server.viewing;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewTally;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * One home's own word on its last few minutes. It says what a household watches, so only the admin token reads it.
+ *
+ * @param ageMs since it was told
+ * @param minutes the one in which it was told comes first
+ */
+public record Diary(long home, long ageMs, String isp, String release, List<Stint> minutes) {
+    /** The minute that has only just begun says little by itself. */
+    private static final int LATEST_MINUTES = 2;
+
+    /** From 0 to 1, in the latest minutes in which it watched. */
+    public double trouble() {
+        return Votes.ofOneNetwork(sumOf(latest())).trouble();
+    }
+
+    @JsonIgnore
+    public boolean isInTrouble() {
+        return trouble() >= Votes.NOTABLE_TROUBLE;
+    }
+
+    public List<Stint> latest() {
+        return minutes.stream()
+                .filter(minute -> !minute.isEmpty())
+                .limit(LATEST_MINUTES)
+                .toList();
+    }
+
+    /** Not a number if these minutes have nothing to tell it by. */
+    public static double figure(ViewFigure figure, List<Stint> minutes) {
+        return figure.of(sumOf(minutes));
+    }
+
+    private static ToDoubleFunction<ViewTally> sumOf(List<Stint> minutes) {
+        return tally -> {
+            double sum = 0;
+            for (Stint minute : minutes) {
+                sum += minute.get(tally);
+            }
+            return sum;
+        };
+    }
+}

@@ -1,0 +1,126 @@
+package hearthcast.server.viewing;
+
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.directory.Listing;
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewSample;
+import hearthcast.client.viewing.ViewTally;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.isp.IspTable;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.AdminServer;
+import hearthcast.protocol.auth.HomeId;
+import hearthcast.server.health.Voices;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the samples of viewing that a scheduler's homes report, and answers control and the operator. Thread-safe. */
+public final class ViewingDesk {
+    /** With {@code ?id=HOME}, for none or one {@link Diary}. */
+    public static final String HOME = "/viewing/home";
+
+    /** For the diaries of those that fare worst, with {@code ?title=NAME} if only its viewers are wanted. */
+    public static final String WORST_HOMES = "/viewing/worst-homes";
+
+    public static final int MOST_WORST_HOMES = 10;
+
+    /** The ISP of homes that no prefix covers. */
+    public static final String UNLISTED = "(unlisted)";
+
+    static final String COUNT = "/viewing/count";
+
+    /** More than a household has at once. */
+    private static final int MOST_PLAYERS = 8;
+
+    private static final Pattern RELEASE = Pattern.compile("[0-9][0-9A-Za-z.+-]{0,23}");
+
+    /** Each gives null for a number that it does not know. */
+    record Names(IntFunction<@Nullable String> titles, IntFunction<@Nullable String> regions) {}
+
+    private final Names names;
+    private final Supplier<IspTable> isps;
+    private final LongSupplier clockMs;
+    private final ViewWindow window = new ViewWindow();
+    private final Diaries diaries = new Diaries();
+
+    ViewingDesk(Names names, Supplier<IspTable> isps, LongSupplier clockMs) {
+        this.names = names;
+        this.isps = isps;
+        this.clockMs = clockMs;
+    }
+
+    public static ViewingDesk serve(
+            AdminServer admin, Supplier<Listing> listing, Supplier<IspTable> isps, LongSupplier clockMs) {
+        Names names = new Names(
+                id -> {
+                    Title title = listing.get().catalog().title(id);
+                    return title == null ? null : title.name();
+                },
+                number -> {
+                    List<RegionSpec> regions = listing.get().settings().spec().regions();
+                    return number < regions.size() ? regions.get(number).name() : null;
+                });
+        ViewingDesk desk = new ViewingDesk(names, isps, clockMs);
+        admin.route(
+                "POST",
+                COUNT,
+                Access.SERVER,
+                request -> AdminReply.json(desk.answer(Set.copyOf(List.of(request.json(Cohort[].class))))));
+        admin.route("GET", HOME, Access.ADMIN, request -> AdminReply.json(desk.diaryOf(request.number("id"))));
+        admin.route(
+                "GET", WORST_HOMES, Access.ADMIN, request -> AdminReply.json(desk.worstHomes(request.optional("title"))));
+        return desk;
+    }
+
+    /** @param address where the report came from, over TCP */
+    public void hear(long home, long address, ViewSample sample) {
+        long nowMs = clockMs.getAsLong();
+        String region = names.regions.apply(HomeId.region(home));
+        String listed = isps.get().place(address).isp();
+        String isp = listed.isEmpty() ? UNLISTED : listed;
+        String release = RELEASE.matcher(sample.release()).matches() ? sample.release() : "other";
+        long sinceLastMs = diaries.put(new Diary(home, 0, isp, release, sample.minutes()), nowMs);
+        // However often a home speaks, it stands for little more time than has passed. Its last report may have been slow.
+        long intervalMs = Math.min(sample.intervalMs(), 2 * sinceLastMs);
+        long spanMs = Math.min(intervalMs, ViewSample.SPAN_MS);
+        long watchedMs = sample.titles().stream()
+                .mapToLong(stint -> stint.get(ViewTally.WATCHED_MS))
+                .sum();
+        if (region == null || spanMs == 0) {
+            return;
+        }
+        double weight = (double) intervalMs / (double) Math.max(spanMs, watchedMs / MOST_PLAYERS);
+        for (Stint stint : sample.titles()) {
+            String title = names.titles.apply(stint.title());
+            if (title != null) {
+                window.add(
+                        new ViewWindow.Source(Voices.network(address), region, isp, release, title),
+                        stint,
+                        weight,
+                        nowMs);
+            }
+        }
+    }
+
+    ViewWindow.Answer answer(Set<Cohort> wanted) {
+        return window.answer(wanted, clockMs.getAsLong());
+    }
+
+    List<Diary> diaryOf(long home) {
+        return diaries.of(home, clockMs.getAsLong()).stream().toList();
+    }
+
+    List<Diary> worstHomes(@Nullable String title) {
+        return diaries.worst(
+                diary -> title == null
+                        || diary.latest().stream().anyMatch(minute -> title.equals(names.titles.apply(minute.title()))),
+                MOST_WORST_HOMES,
+                clockMs.getAsLong());
+    }
+}
