@@ -59,7 +59,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Viewers of {{ $labels.kind }} {{ $labels.name }} are stalled or refused {{ $value | humanizePercentage }} of the time."
-          runbook: docs/viewing.md#finding-a-fault
+          runbook: docs/operations.md#viewers-stall
 
       - alert: HearthcastViewersStartSlowly
         expr: |
@@ -69,7 +69,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Viewers of {{ $labels.kind }} {{ $labels.name }} take {{ $value | humanizeDuration }} to start."
-          runbook: docs/viewing.md#finding-a-fault
+          runbook: docs/operations.md#viewers-stall
 
       - alert: HearthcastBoxesLost
         expr: |

@@ -1,20 +1,12 @@
 package hearthcast.app.cli;
 
-import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.cluster.Server;
-import hearthcast.server.viewing.ViewingDesk;
-import hearthcast.server.viewing.ViewRow;
-import hearthcast.server.viewing.Diary;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.Collection;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Listing;
 import hearthcast.core.catalog.Title;
@@ -27,16 +19,26 @@ import hearthcast.server.control.FleetHealth;
 import hearthcast.server.origin.StalledChannels;
 import hearthcast.server.origin.StalledChannels.Frozen;
 import hearthcast.server.origin.TitleFaults;
+import hearthcast.server.viewing.Diary;
+import hearthcast.server.viewing.ViewRow;
+import hearthcast.server.viewing.ViewingDesk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Like {@code status}, it needs no quorum of control. */
-@Command(name = "explain", description = "Says why a title is being refused, why a box is getting no work, and what a home's players got.")
+@Command(
+        name = "explain",
+        description = "Says why a title is being refused, why a box is getting no work, and what a home's players got.")
 public final class ExplainCommand extends OperatorCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -53,11 +55,15 @@ public final class ExplainCommand extends OperatorCommand {
 
     @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException {
-        if (Stream.of(name != null, box != null, listsHomes).filter(isGiven -> isGiven).count() != 1) {
+        if (Stream.of(name != null, box != null, listsHomes)
+                        .filter(isGiven -> isGiven)
+                        .count()
+                != 1) {
             throw new BadInput("give either --title or --box, or else --homes");
         }
         try (AdminClient client = AdminClient.operator(cluster)) {
-            ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, cluster.spec().servers(), TIMEOUT);
+            ServerSurvey<ServerStatus> survey =
+                    ServerSurvey.of(client, cluster.spec().servers(), TIMEOUT);
             Listing listing = new DirectoryFetcher(client, cluster.trust()).newestAmong(survey);
             List<ViewRow> viewing = ViewRow.among(survey.answers().values());
             if (listing == null) {
@@ -133,11 +139,13 @@ public final class ExplainCommand extends OperatorCommand {
                 .toList();
         ServerSurvey<Diary[]> survey = ServerSurvey.of(client, schedulers, TIMEOUT, path, Diary[].class);
         if (!survey.failures().isEmpty()) {
-            say("What homes told %d of the %d schedulers is missing.".formatted(survey.failures().size(), schedulers.size()));
+            say("What homes told %d of the %d schedulers is missing."
+                    .formatted(survey.failures().size(), schedulers.size()));
         }
         return survey.answers().values().stream()
                 .flatMap(Arrays::stream)
-                .collect(Collectors.toMap(Diary::home, diary -> diary, BinaryOperator.minBy(Comparator.comparingLong(Diary::ageMs))))
+                .collect(Collectors.toMap(
+                        Diary::home, diary -> diary, BinaryOperator.minBy(Comparator.comparingLong(Diary::ageMs))))
                 .values();
     }
 

@@ -1,8 +1,5 @@
 package hearthcast.app.cli;
 
-import hearthcast.server.viewing.ViewComplaint;
-import hearthcast.server.viewing.ViewRow;
-import picocli.CommandLine.Option;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
@@ -23,6 +20,8 @@ import hearthcast.server.control.Rollout;
 import hearthcast.server.health.Failing;
 import hearthcast.server.origin.StalledChannels;
 import hearthcast.server.origin.StalledChannels.Frozen;
+import hearthcast.server.viewing.ViewComplaint;
+import hearthcast.server.viewing.ViewRow;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +31,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Asks the servers themselves and not control's leader, so that it works while control is down. */
 @Command(
@@ -111,8 +111,9 @@ public final class StatusCommand extends OperatorCommand {
     private boolean describeViewing(List<ViewRow> rows) {
         ViewingSummary.ofFleet(rows).forEach(this::show);
         rows.forEach(json::addViewing);
-        List<ViewComplaint> alarms =
-                ViewComplaint.among(rows).stream().filter(ViewComplaint::isAlarm).toList();
+        List<ViewComplaint> alarms = ViewComplaint.among(rows).stream()
+                .filter(ViewComplaint::isAlarm)
+                .toList();
         alarms.forEach(alarm -> json.addProblem(alarm.sentence()));
         return alarms.isEmpty();
     }

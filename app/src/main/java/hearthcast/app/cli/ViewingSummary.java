@@ -4,6 +4,7 @@ import hearthcast.client.directory.Listing;
 import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewTally;
 import hearthcast.core.catalog.Title;
+import hearthcast.protocol.auth.HomeId;
 import hearthcast.server.viewing.Cohort;
 import hearthcast.server.viewing.Cohort.Kind;
 import hearthcast.server.viewing.Diary;
@@ -11,7 +12,6 @@ import hearthcast.server.viewing.ViewComplaint;
 import hearthcast.server.viewing.ViewFigure;
 import hearthcast.server.viewing.ViewRow;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
@@ -31,9 +31,7 @@ final class ViewingSummary {
         }
         List<String> lines = new ArrayList<>(List.of(
                 "\nViewing in the last 25 s, and the worst of each kind:", "%11s %s".formatted("VIEWERS", HEADS)));
-        Stream.of(Kind.values())
-                .flatMap(kind ->
-                        rows.stream().filter(row -> row.cohort().kind() == kind).limit(1))
+        ViewRow.worstOfEachKind(rows)
                 .forEach(row -> lines.add("%,11.0f %s  %s"
                         .formatted(
                                 row.viewers(), figures(row::get), row.cohort().words())));
@@ -93,19 +91,28 @@ final class ViewingSummary {
                     ? "Its players were playing, mostly below the top rung."
                     : "Its players were playing.";
         }
+        List<Cohort> own = List.of(
+                Cohort.ALL,
+                new Cohort(
+                        Kind.REGION,
+                        listing.settings()
+                                .spec()
+                                .regions()
+                                .get(HomeId.region(diary.home()))
+                                .name()),
+                new Cohort(Kind.ISP, diary.isp()),
+                new Cohort(Kind.RELEASE, diary.release()),
+                new Cohort(Kind.TITLE, title(diary.latest().getFirst(), listing)));
+        List<ViewRow> singled = ViewComplaint.singled(rows);
         // Its own network is one of those in trouble, so it takes another.
-        Optional<ViewRow> shared = Stream.of(
-                        row(rows, Kind.ISP, diary.isp()),
-                        row(rows, Kind.TITLE, title(diary.latest().getFirst(), listing)),
-                        row(rows, Kind.RELEASE, diary.release()))
-                .flatMap(Optional::stream)
-                .filter(row -> row.isInTrouble() && row.troubledNetworks() > Math.max(1, row.networks() / 2))
-                .max(Comparator.comparingDouble(ViewRow::trouble));
+        Optional<ViewRow> shared = (singled.isEmpty() ? row(rows, Kind.ALL, "").stream() : singled.stream())
+                .filter(row -> own.contains(row.cohort()) && row.isInTrouble() && row.troubledNetworks() > 1)
+                .findFirst();
         return "Its players were stalled or refused. "
                 + shared.map(row -> "It is not alone: " + row.sentence() + ".")
                         .orElse(
                                 rows.stream().anyMatch(row -> row.networks() > row.troubledNetworks())
-                                        ? "Others are playing now, so look at its own line and devices."
+                                        ? "Neither its ISP nor its title stands out now, so look at its own line and devices."
                                         : "No home on another network is known to be playing now.");
     }
 

@@ -2,18 +2,18 @@ package hearthcast.app.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.viewing.ViewFigure;
-import java.util.stream.Stream;
 import hearthcast.app.cli.Program;
 import hearthcast.client.index.Ffmpeg;
 import hearthcast.client.index.Tab;
 import hearthcast.common.io.Json;
+import hearthcast.server.viewing.ViewFigure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;

@@ -1,7 +1,7 @@
 package hearthcast.box.gateway;
 
-import hearthcast.box.viewing.Sittings;
 import hearthcast.BadInput;
+import hearthcast.box.viewing.Sittings;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.common.io.Listening;
@@ -58,7 +58,8 @@ public final class Gateway implements AutoCloseable {
         reloaders = new Reloaders(playersFile, System::nanoTime);
         var _ = loop.scheduleWithFixedDelay(reloaders::save, SAVE_PLAYERS_S, SAVE_PLAYERS_S, TimeUnit.SECONDS);
         responder = new Responder(fetcher, pilot, settings, reloaders);
-        var _ = loop.scheduleWithFixedDelay(responder::countViewers, Sittings.TICK_MS, Sittings.TICK_MS, TimeUnit.MILLISECONDS);
+        var _ = loop.scheduleWithFixedDelay(
+                responder::countViewers, Sittings.TICK_MS, Sittings.TICK_MS, TimeUnit.MILLISECONDS);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)

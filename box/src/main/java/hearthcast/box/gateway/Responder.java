@@ -1,7 +1,7 @@
 package hearthcast.box.gateway;
 
-import hearthcast.box.viewing.Sittings;
 import hearthcast.box.gateway.OpenTitles.Found;
+import hearthcast.box.viewing.Sittings;
 import hearthcast.client.CutOffException;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -208,7 +208,8 @@ final class Responder {
         reply.text(HttpResponseStatus.NOT_FOUND, why);
     }
 
-    private void refuse(Unavailable cause, Request request, Reply reply, Visit visit) throws IOException, InterruptedException {
+    private void refuse(Unavailable cause, Request request, Reply reply, Visit visit)
+            throws IOException, InterruptedException {
         Duration waited = reply.isStarted() ? null : request.patience().awaitNextRound();
         if (waited != null && request.hasSpentItsRedirects()) {
             reply.goOn();

@@ -76,6 +76,13 @@ final class Visit {
                         }
                     }
                 }
+                case Found.Parts parts
+                when parts.name().place() == 0 -> {
+                    // A segment in parts counts once, from when it began to arrive.
+                    long segment = SegmentKey.of(
+                            title.id(), parts.name().track(), parts.name().segment());
+                    onSegment(title, known, segment, parts.isSegment() ? askedMs : nowMs());
+                }
                 default -> {}
             }
         }

@@ -2,17 +2,17 @@ package hearthcast.box.viewing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import java.util.Locale;
-import hearthcast.client.viewing.ViewTally;
-import hearthcast.client.viewing.Stint;
 import hearthcast.box.viewing.Sitting.Ask;
 import hearthcast.client.viewing.RecentViewing;
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewTally;
 import hearthcast.core.catalog.Title;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SittingsTest {
@@ -31,7 +31,8 @@ class SittingsTest {
         give("", 1, 700, 1_500);
         give("", 2, 1_500, 9_000);
 
-        assertThat(tallies()).isEqualTo(Map.of("requests", 3L, "rungs_kbps", 1_200L, "starts", 1L, "start_ms", 700L, "stalls", 1L));
+        assertThat(tallies())
+                .isEqualTo(Map.of("requests", 3L, "rungs_kbps", 1_200L, "starts", 1L, "start_ms", 700L, "stalls", 1L));
     }
 
     @Test
@@ -55,8 +56,7 @@ class SittingsTest {
         Cmcd sound = new Cmcd("sid=\"a,b\",bs,ot=a");
         sittings.onAsked("tv", FILM, sound, Ask.MEDIA, 5_200).onEnded(sound, Ask.MEDIA, false, 5_300);
 
-        assertThat(tallies())
-                .containsAllEntriesOf(Map.of("start_ms", 420L, "behind_live_ms", 7_100L, "stalls", 1L));
+        assertThat(tallies()).containsAllEntriesOf(Map.of("start_ms", 420L, "behind_live_ms", 7_100L, "stalls", 1L));
     }
 
     @Test
@@ -148,7 +148,8 @@ class SittingsTest {
     }
 
     private void tuneIn(String cmcd, long atMs) {
-        sittings.onAsked("tv", FILM, new Cmcd(cmcd), Ask.TUNE_IN, atMs).onEnded(new Cmcd(cmcd), Ask.TUNE_IN, false, atMs);
+        sittings.onAsked("tv", FILM, new Cmcd(cmcd), Ask.TUNE_IN, atMs)
+                .onEnded(new Cmcd(cmcd), Ask.TUNE_IN, false, atMs);
     }
 
     private void give(String cmcd, int number, long askedMs, long givenMs) {
@@ -163,7 +164,8 @@ class SittingsTest {
         Stint stint = viewing.take().orElseThrow().titles().getFirst();
         return Stream.of(ViewTally.values())
                 .filter(tally -> stint.get(tally) > 0)
-                .collect(Collectors.toMap(tally -> tally.name().toLowerCase(Locale.ROOT), tally -> (long) stint.get(tally)));
+                .collect(Collectors.toMap(
+                        tally -> tally.name().toLowerCase(Locale.ROOT), tally -> (long) stint.get(tally)));
     }
 
     private void tick(long afterMs, long untilMs) {

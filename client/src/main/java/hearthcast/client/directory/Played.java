@@ -2,15 +2,14 @@ package hearthcast.client.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hearthcast.client.viewing.RecentViewing;
-import hearthcast.client.viewing.ViewSample;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.health.Experience;
+import hearthcast.client.viewing.RecentViewing;
+import hearthcast.client.viewing.ViewSample;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -110,7 +110,18 @@ public final class Played {
         /** With this sample, or what fits of it. */
         Report with(ViewSample sample) {
             return Stream.of(sample, sample.withoutMinutes())
-                    .map(some -> new Report(home, epoch, number, ageMs, counts, editions, tallies, unconfirmed, isDoubted, words, List.of(some)))
+                    .map(some -> new Report(
+                            home,
+                            epoch,
+                            number,
+                            ageMs,
+                            counts,
+                            editions,
+                            tallies,
+                            unconfirmed,
+                            isDoubted,
+                            words,
+                            List.of(some)))
                     .filter(report -> Json.MAPPER.writeValueAsBytes(report).length <= MAX_REPORT_BYTES)
                     .findFirst()
                     .orElse(this);
@@ -248,8 +259,8 @@ public final class Played {
                 && !experience.hasNews()) {
             return true;
         }
-        Report bare =
-                new Report(me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false, experience.tell(), List.of());
+        Report bare = new Report(
+                me.id(), me.epoch(), ++number, 0L, news, inUse, tallies, doubts, false, experience.tell(), List.of());
         Report report = viewed.map(bare::with).orElse(bare);
         long sentNs = System.nanoTime();
         try {
@@ -305,7 +316,8 @@ public final class Played {
                                 List.of(),
                                 old.report.unconfirmed,
                                 old.isDoubted.get(),
-                                List.of(), List.of()));
+                                List.of(),
+                                List.of()));
             } else {
                 doubt(old);
             }

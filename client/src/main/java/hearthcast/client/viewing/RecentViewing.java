@@ -17,7 +17,8 @@ public final class RecentViewing {
     /** A small fleet's homes could report every second. The answers count under the cap. */
     static final long LEAST_INTERVAL_MS = 2_500;
 
-    private static final String RELEASE = Bundled.text("/hearthcast/version.txt").strip();
+    private static final String RELEASE =
+            Bundled.text("/hearthcast/version.txt").strip();
     private static final long MINUTE_MS = 60_000;
     private static final int MOST_EVENTS = 4_096;
 

@@ -4,16 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.client.viewing.ViewSample;
-import hearthcast.client.viewing.Stint;
-import java.util.Collections;
-import java.util.Arrays;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.Hosts;
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewSample;
 import hearthcast.common.io.Json;
 import hearthcast.common.tls.Authority;
 import hearthcast.common.tls.Tls;
@@ -27,6 +25,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -129,7 +129,17 @@ class PlayedTest {
         Played counted = new Played();
         Map<Played.Count, Long> counts = Map.of(Played.Count.PEER, 7L);
         var repeat = new Played.Report(
-                1, 0, 1L << 40, 1_200_000L, counts, List.of(), List.of(), Map.of(), isDoubtedElsewhere, List.of(), List.of());
+                1,
+                0,
+                1L << 40,
+                1_200_000L,
+                counts,
+                List.of(),
+                List.of(),
+                Map.of(),
+                isDoubtedElsewhere,
+                List.of(),
+                List.of());
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         collect(counted, Json.MAPPER.writeValueAsBytes(repeat));
         assertThat(counted.counts()).containsEntry(Played.Count.PEER, 0L);
@@ -153,7 +163,8 @@ class PlayedTest {
         int[] numbers = new int[12];
         Arrays.fill(numbers, 1 << 20);
         List<Stint> stints = Collections.nCopies(6, new Stint(numbers));
-        var bare = new Played.Report(1, 0, 1L, 0L, Map.of(), List.of(), List.of(), Map.of(), false, List.of(), List.of());
+        var bare =
+                new Played.Report(1, 0, 1L, 0L, Map.of(), List.of(), List.of(), Map.of(), false, List.of(), List.of());
         Played.Report report = bare.with(new ViewSample("0.7.0", 1, stints, stints));
 
         assertThat(Json.MAPPER.writeValueAsBytes(report)).hasSizeLessThanOrEqualTo(1_024);

@@ -1,6 +1,5 @@
 package hearthcast.server.control;
 
-import hearthcast.server.viewing.ViewingWatch;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -26,6 +25,7 @@ import hearthcast.server.directory.DirectorySupply;
 import hearthcast.server.directory.Restarts;
 import hearthcast.server.health.HomeWatch;
 import hearthcast.server.isp.IspPieces;
+import hearthcast.server.viewing.ViewingWatch;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -189,7 +189,8 @@ public final class ControlServer implements AutoCloseable {
         admin.route("POST", COMMAND, Access.ADMIN, Replica.MAX_COMMAND_BYTES, this::command);
         HomeWatch watch = resources.add(
                 new HomeWatch(AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
-        resources.add(new ViewingWatch(AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
+        resources.add(new ViewingWatch(
+                AdminClient.server(cluster), () -> replica.isLeader() ? listing : null, admin.metrics()));
         resources
                 .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null, watch::heldBack))
                 .serve(admin);

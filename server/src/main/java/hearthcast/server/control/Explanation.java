@@ -81,7 +81,8 @@ public final class Explanation {
                 .orElse(null);
         if (box == null) {
             RegionSpec region = settings.spec().regions().get(HomeId.region(id));
-            return List.of("No scheduler that answers in " + region.name() + " knows it. It is offline, has only just"
+            return List.of("No scheduler that answers in " + region.name()
+                    + " knows it as a lender. It is offline, has only just"
                     + " started, offers no slots, cannot reach them over UDP, speaks another version of the protocol,"
                     + " or has a key that was retired.");
         }

@@ -52,7 +52,8 @@ public final class Dashboard implements AutoCloseable {
                 "/hearthcast/server/dashboard/",
                 "site.css",
                 "page.js",
-                "verdict.js", "viewing.js",
+                "verdict.js",
+                "viewing.js",
                 "dashboard.js",
                 "icon.svg");
         Assets.serveByName(

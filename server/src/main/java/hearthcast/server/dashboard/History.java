@@ -1,7 +1,5 @@
 package hearthcast.server.dashboard;
 
-import hearthcast.server.viewing.ViewComplaint;
-import hearthcast.server.viewing.ViewRow;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.RegionSpec;
@@ -10,6 +8,8 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Played.Tally;
 import hearthcast.protocol.Times;
 import hearthcast.server.health.Failing;
+import hearthcast.server.viewing.ViewComplaint;
+import hearthcast.server.viewing.ViewRow;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package hearthcast.server.directory;
 
-import hearthcast.server.viewing.ViewingDesk;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -31,6 +30,7 @@ import hearthcast.protocol.auth.Keyring;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.health.Voices;
 import hearthcast.server.isp.HeldIsps;
+import hearthcast.server.viewing.ViewingDesk;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package hearthcast.server.scheduler;
 
-import java.time.Duration;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
@@ -14,6 +13,7 @@ import hearthcast.server.control.FleetHealth;
 import hearthcast.server.directory.DirectorySync;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -46,8 +46,9 @@ final class Ranking {
 
     /** Takes their answers to that. */
     List<ViewRow> onAnswers(Collection<Answer> answers) {
-        Map<Cohort, List<Count>> counts =
-                answers.stream().flatMap(answer -> answer.counts().stream()).collect(Collectors.groupingBy(Count::cohort));
+        Map<Cohort, List<Count>> counts = answers.stream()
+                .flatMap(answer -> answer.counts().stream())
+                .collect(Collectors.groupingBy(Count::cohort));
         Merged all = merge(Cohort.ALL, counts.computeIfAbsent(Cohort.ALL, _ -> List.of()));
         List<ViewRow> rows = new ArrayList<>();
         counts.entrySet().stream()
@@ -68,7 +69,9 @@ final class Ranking {
         return new Merged(
                 cohort,
                 counts.stream().mapToDouble(Count::viewers).sum(),
-                Stream.concat(counts.stream().map(Count::others), apart.values().stream().map(Votes::asOne))
+                Stream.concat(
+                                counts.stream().map(Count::others),
+                                apart.values().stream().map(Votes::asOne))
                         .reduce(Votes.none(), Votes::plus));
     }
 
@@ -100,12 +103,18 @@ final class Ranking {
 
     private static ViewRow row(Merged one, int rank, boolean isAlarm) {
         Map<String, Double> figures = new HashMap<>(Map.of(
-                ViewRow.VIEWERS, one.viewers,
-                ViewRow.NETWORKS, one.votes.networks(),
-                ViewRow.TROUBLED_NETWORKS, one.votes.troubled(),
-                ViewRow.TROUBLE, one.votes.meanTrouble(),
-                ViewRow.RANK, (double) rank,
-                ViewRow.ALARM, isAlarm ? 1.0 : 0.0));
+                ViewRow.VIEWERS,
+                one.viewers,
+                ViewRow.NETWORKS,
+                one.votes.networks(),
+                ViewRow.TROUBLED_NETWORKS,
+                one.votes.troubled(),
+                ViewRow.TROUBLE,
+                one.votes.meanTrouble(),
+                ViewRow.RANK,
+                (double) rank,
+                ViewRow.ALARM,
+                isAlarm ? 1.0 : 0.0));
         Stream.of(ViewFigure.values()).forEach(figure -> figures.put(figure.label(), one.votes.mean(figure)));
         figures.values().removeIf(value -> !Double.isFinite(value));
         return new ViewRow(one.cohort, figures);

@@ -13,27 +13,28 @@ import java.util.stream.Stream;
 public record ViewComplaint(String sentence, boolean isAlarm) {
     private static final double NOTABLE_SHARE_OF_FLEET = 0.2;
 
-    /** The worst cohort of each kind, if it fares far worse than the other viewers. The gravest is first. */
+    /** Those of the {@link #singled} cohorts, and that of all viewers unless those say as much. */
     public static List<ViewComplaint> among(List<ViewRow> rows) {
-        ViewRow all = rows.stream()
-                .filter(row -> row.cohort().equals(Cohort.ALL))
-                .findFirst()
-                .orElse(null);
-        if (all == null) {
-            return List.of();
-        }
-        List<ViewRow> singled = Stream.of(Kind.values())
-                .flatMap(kind ->
-                        rows.stream().filter(row -> row.cohort().kind() == kind).limit(1))
-                .filter(row -> counts(row, all) && standsOut(row, all))
+        List<ViewRow> singled = singled(rows);
+        Stream<ViewRow> ofAll = all(rows)
+                .filter(all -> counts(all, all) && singled.stream().noneMatch(row -> row.isAlarm() || !all.isAlarm()));
+        return Stream.concat(ofAll, singled.stream())
+                .map(row -> new ViewComplaint(row.sentence(), row.isAlarm()))
+                .toList();
+    }
+
+    /** The worst cohort of each kind, if it fares far worse than the other viewers. The gravest is first. */
+    public static List<ViewRow> singled(List<ViewRow> rows) {
+        return all(rows)
+                .flatMap(all -> ViewRow.worstOfEachKind(rows).filter(row -> counts(row, all) && standsOut(row, all)))
                 .sorted(Comparator.comparing(ViewRow::isAlarm)
                         .thenComparingDouble(ViewRow::trouble)
                         .reversed())
                 .toList();
-        boolean saysMore = singled.stream().noneMatch(row -> row.isAlarm() || !all.isAlarm());
-        return Stream.concat(Stream.of(all).filter(row -> saysMore && counts(row, all)), singled.stream())
-                .map(row -> new ViewComplaint(row.sentence(), row.isAlarm()))
-                .toList();
+    }
+
+    private static Stream<ViewRow> all(List<ViewRow> rows) {
+        return rows.stream().filter(row -> row.cohort().equals(Cohort.ALL));
     }
 
     private static boolean counts(ViewRow row, ViewRow all) {
@@ -41,11 +42,17 @@ public record ViewComplaint(String sentence, boolean isAlarm) {
                 || (row.isInTrouble() && row.troubledNetworks() >= NOTABLE_SHARE_OF_FLEET * all.networks());
     }
 
-    /** One network can watch several titles, so where there is no other network, a title may stand out still. */
+    /**
+     * By twice the others' trouble, or, since another fault may have raised that, by far more of its networks. One network can watch
+     * several titles, so where there is no other network, a title stands out still.
+     */
     private static boolean standsOut(ViewRow row, ViewRow all) {
         double others = all.networks() - row.networks();
-        return others <= 0
-                ? row.cohort().kind() == Kind.TITLE
-                : row.trouble() * others >= 2 * (all.trouble() * all.networks() - row.trouble() * row.networks());
+        if (others <= 0) {
+            return row.cohort().kind() == Kind.TITLE;
+        }
+        double theirTrouble = (all.trouble() * all.networks() - row.trouble() * row.networks()) / others;
+        double theirShare = (all.troubledNetworks() - row.troubledNetworks()) / others;
+        return row.trouble() >= 2 * theirTrouble || row.troubledNetworks() / row.networks() >= theirShare + 1.0 / 3;
     }
 }

@@ -56,6 +56,10 @@ public record ViewRow(Cohort cohort, Map<String, Double> figures) {
                 .toList();
     }
 
+    public static Stream<ViewRow> worstOfEachKind(List<ViewRow> rows) {
+        return rows.stream().filter(row -> row.get(RANK) == 1);
+    }
+
     /** In place of those that were reported before. */
     static void report(List<ViewRow> rows, Metrics metrics) {
         HELP.forEach((name, help) -> metrics.replaceGauges(

@@ -113,7 +113,9 @@ final class ViewWindow {
                 .sum();
         Set<Nominee> nominees = new HashSet<>();
         for (List<Standing> kind : byKind.values()) {
-            Stream.concat(Ranking.top(kind, one -> one.votes.surprise(usual), MOST_NOMINEES), Ranking.top(kind, one -> one.count.viewers, MOST_NOMINEES))
+            Stream.concat(
+                            Ranking.top(kind, one -> one.votes.surprise(usual), MOST_NOMINEES),
+                            Ranking.top(kind, one -> one.count.viewers, MOST_NOMINEES))
                     .forEach(one -> nominees.add(new Nominee(
                             one.count.cohort,
                             one.count.viewers,

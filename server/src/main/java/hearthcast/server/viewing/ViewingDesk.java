@@ -74,11 +74,14 @@ public final class ViewingDesk {
                 request -> AdminReply.json(desk.answer(Set.copyOf(List.of(request.json(Cohort[].class))))));
         admin.route("GET", HOME, Access.ADMIN, request -> AdminReply.json(desk.diaryOf(request.number("id"))));
         admin.route(
-                "GET", WORST_HOMES, Access.ADMIN, request -> AdminReply.json(desk.worstHomes(request.optional("title"))));
+                "GET",
+                WORST_HOMES,
+                Access.ADMIN,
+                request -> AdminReply.json(desk.worstHomes(request.optional("title"))));
         return desk;
     }
 
-    /** @param address where the report came from, over TCP */
+    /** The address is the one that the report came from, over TCP. */
     public void hear(long home, long address, ViewSample sample) {
         long nowMs = clockMs.getAsLong();
         String region = names.regions.apply(HomeId.region(home));
@@ -86,7 +89,8 @@ public final class ViewingDesk {
         String isp = listed.isEmpty() ? UNLISTED : listed;
         String release = RELEASE.matcher(sample.release()).matches() ? sample.release() : "other";
         long sinceLastMs = diaries.put(new Diary(home, 0, isp, release, sample.minutes()), nowMs);
-        // However often a home speaks, it stands for little more time than has passed. Its last report may have been slow.
+        // However often a home speaks, it stands for little more time than has passed. Its last report may have been
+        // slow.
         long intervalMs = Math.min(sample.intervalMs(), 2 * sinceLastMs);
         long spanMs = Math.min(intervalMs, ViewSample.SPAN_MS);
         long watchedMs = sample.titles().stream()

@@ -452,13 +452,20 @@ class DashboardPageTest {
 
     private void addViewing(String kind, String name, int rank, double networks, double stalled) {
         Map.of(
-                        "rank", (double) rank,
-                        "viewers", 20 * networks,
-                        "networks", networks,
-                        "troubled_networks", stalled * networks,
-                        "trouble_ratio", stalled,
-                        "stalled_ratio", stalled,
-                        "alarm", stalled > 0.1 ? 1.0 : 0.0)
+                        "rank",
+                        (double) rank,
+                        "viewers",
+                        20 * networks,
+                        "networks",
+                        networks,
+                        "troubled_networks",
+                        stalled * networks,
+                        "trouble_ratio",
+                        stalled,
+                        "stalled_ratio",
+                        stalled,
+                        "alarm",
+                        stalled > 0.1 ? 1.0 : 0.0)
                 .forEach((figure, value) -> levels.put("viewing_" + figure + ":kind=" + kind + ":name=" + name, value));
     }
 

@@ -35,7 +35,9 @@ class RankingTest {
         watch(fleet, random, true);
         List<ViewRow> sick = fleet.rows();
 
-        assertThat(sick.stream().filter(ViewRow::isAlarm).map(row -> row.cohort().words()))
+        assertThat(sick.stream()
+                        .filter(ViewRow::isAlarm)
+                        .map(row -> row.cohort().words()))
                 .containsExactly("ISP isp-37", "release 0.7.1", "title title-" + SICK_TITLE);
         assertThat(ViewComplaint.among(sick)).hasSize(3);
         assertThat(worst(sick, Kind.ISP).get(ViewFigure.STALLED_RATIO)).isCloseTo(0.2, within(0.02));
@@ -48,7 +50,8 @@ class RankingTest {
         for (int network = 0; network < 39; network++) {
             fleet.tell(network, network, address(1, network), "0.7.0", stint(5, 0));
         }
-        Stint lie = stint(5, Integer.MAX_VALUE).plus(5, ViewTally.REQUESTS, 1 << 30).plus(5, ViewTally.REFUSED, 1 << 30);
+        Stint lie =
+                stint(5, Integer.MAX_VALUE).plus(5, ViewTally.REQUESTS, 1 << 30).plus(5, ViewTally.REFUSED, 1 << 30);
         for (int id = 0; id < 720; id++) {
             fleet.tell(id % 72, 100 + id, address(1, 99), "0.7.0", lie);
             fleet.tell(id % 72, 1_000 + id, address(1, 99), "0.7.0", stint(6, 10_000));
@@ -68,7 +71,9 @@ class RankingTest {
             fleet.tell(0, 1, address(1, 1), "0.7.0", stint(5, 0).plus(5, ViewTally.WATCHED_MS, 1 << 30));
         }
 
-        assertThat(fleet.rows().getFirst().viewers()).as("a full household's players, twice").isBetween(1.0, 16.0);
+        assertThat(fleet.rows().getFirst().viewers())
+                .as("a full household's players, twice")
+                .isBetween(1.0, 16.0);
     }
 
     @Test
@@ -82,7 +87,9 @@ class RankingTest {
         assertThat(ViewComplaint.among(rows))
                 .containsExactly(new ViewComplaint(
                         "Viewers of title title-5 are stalled for 50% of the time (in 1 of 1 networks)", false));
-        assertThat(fleet.desks.get(1).worstHomes("title-5")).extracting(Diary::home).containsExactly(home);
+        assertThat(fleet.desks.get(1).worstHomes("title-5"))
+                .extracting(Diary::home)
+                .containsExactly(home);
         assertThat(fleet.desks.get(1).worstHomes("title-6")).isEmpty();
 
         fleet.nowMs += 15_000;
@@ -102,6 +109,21 @@ class RankingTest {
         assertThat(ViewComplaint.among(fleet.rows()))
                 .containsExactly(
                         new ViewComplaint("Viewers are stalled for 31% of the time (in 200 of 200 networks)", true));
+    }
+
+    @Test
+    void twoFaultsInASmallFleetDoNotHideEachOther() {
+        ViewingFleet fleet = new ViewingFleet(2);
+        for (int home = 0; home < 12; home++) {
+            int isp = home < 4 ? 2 : home % 2;
+            int title = home >= 9 ? 9 : home % 2;
+            long stalledMs = isp == 2 || home == 4 ? 7_000 : title == 9 ? 5_500 : 0;
+            fleet.tell(home % 2, home, address(isp, home), "0.7.0", stint(title, stalledMs));
+        }
+
+        assertThat(ViewComplaint.singled(fleet.rows()).stream()
+                        .map(row -> row.cohort().words()))
+                .containsExactly("ISP isp-2", "title title-9");
     }
 
     /** For a window. Titles and ISPs go by Zipf's law, and one home in 100 stalls for its own reasons. */
@@ -130,6 +152,9 @@ class RankingTest {
     }
 
     private static ViewRow worst(List<ViewRow> rows, Kind kind) {
-        return rows.stream().filter(row -> row.cohort().kind() == kind).findFirst().orElseThrow();
+        return rows.stream()
+                .filter(row -> row.cohort().kind() == kind)
+                .findFirst()
+                .orElseThrow();
     }
 }

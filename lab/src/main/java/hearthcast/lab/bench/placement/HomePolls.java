@@ -2,17 +2,17 @@ package hearthcast.lab.bench.placement;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import hearthcast.client.viewing.Stint;
-import hearthcast.client.viewing.ViewSample;
-import java.util.Collections;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.Played;
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewSample;
 import hearthcast.common.io.Json;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.transport.net.Addresses;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -93,7 +93,8 @@ final class HomePolls {
                 List.of(),
                 Map.of(),
                 false,
-                List.of(), List.of(VIEWED)));
+                List.of(),
+                List.of(VIEWED)));
         return "POST " + Played.path(me, body) + " HTTP/1.1\r\nHost: scheduler\r\nConnection: close\r\nContent-Length: "
                 + body.length + "\r\n\r\n" + new String(body, ISO_8859_1);
     }
