@@ -15,12 +15,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An HLS playlist, with its URIs as the gateway will serve them.
- *
- * @param variables what its EXT-X-DEFINE tags define, for its media playlists to import
- */
-public record Playlist(String path, List<Item> items, Map<String, String> variables) {
+/** An HLS playlist, with its URIs as the gateway will serve them. An event's is long, so what is looked up in it is kept. Thread-safe. */
+public final class Playlist {
+    private final String path;
+    private final List<Item> items;
+    private final Map<String, String> variables;
+    private volatile @Nullable Map<String, PlaylistLine> firstOfTag;
+    private volatile @Nullable List<Segment> segments;
+
     /**
      * A line and what it refers to.
      *
@@ -55,6 +57,25 @@ public record Playlist(String path, List<Item> items, Map<String, String> variab
         }
     }
 
+    public Playlist(String path, List<Item> items, Map<String, String> variables) {
+        this.path = path;
+        this.items = List.copyOf(items);
+        this.variables = variables;
+    }
+
+    public String path() {
+        return path;
+    }
+
+    public List<Item> items() {
+        return items;
+    }
+
+    /** What its EXT-X-DEFINE tags define, for its media playlists to import. */
+    public Map<String, String> variables() {
+        return variables;
+    }
+
     public String text() {
         return items.stream().map(item -> item.line().text() + "\n").collect(Collectors.joining());
     }
@@ -65,16 +86,25 @@ public record Playlist(String path, List<Item> items, Map<String, String> variab
 
     /** A media playlist's segments. */
     public List<Segment> segments() {
-        List<Segment> segments = new ArrayList<>();
+        List<Segment> known = segments;
+        if (known == null) {
+            known = List.copyOf(findSegments());
+            segments = known;
+        }
+        return known;
+    }
+
+    private List<Segment> findSegments() {
+        List<Segment> found = new ArrayList<>();
         Reference map = null;
         for (Item item : items) {
             if (item.line().isUri()) {
-                segments.add(item.segment(map));
+                found.add(item.segment(map));
             } else if (item.line().tag().equals("EXT-X-MAP")) {
                 map = item.reference();
             }
         }
-        return segments;
+        return found;
     }
 
     /** What a top playlist says of a media playlist's segments. One that is its own top says nothing. */
@@ -90,6 +120,9 @@ public record Playlist(String path, List<Item> items, Map<String, String> variab
 
     /** Without these items and the tags that describe them. */
     public Playlist without(Predicate<Item> unwanted) {
+        if (items.stream().noneMatch(unwanted)) {
+            return this;
+        }
         List<PlaylistLine> described = items.stream()
                 .filter(unwanted)
                 .flatMap(item -> Stream.ofNullable(item.described()))
@@ -143,11 +176,14 @@ public record Playlist(String path, List<Item> items, Map<String, String> variab
     }
 
     public @Nullable PlaylistLine find(String tag) {
-        return items.stream()
-                .map(Item::line)
-                .filter(line -> line.tag().equals(tag))
-                .findFirst()
-                .orElse(null);
+        Map<String, PlaylistLine> known = firstOfTag;
+        if (known == null) {
+            known = items.stream()
+                    .map(Item::line)
+                    .collect(Collectors.toMap(PlaylistLine::tag, line -> line, (first, _) -> first));
+            firstOfTag = known;
+        }
+        return known.get(tag);
     }
 
     public boolean has(String tag) {
