@@ -18,6 +18,7 @@ import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ class LostPastTest extends ChannelStage {
 
     private LiveEnv env = new LiveEnv(() -> START.plusMillis(nowMs), Runnable::run);
     private String manifest = "top.m3u8";
+    private int endAfterMs = 3000;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -140,6 +142,19 @@ class LostPastTest extends ChannelStage {
         assertThat(played()).isEqualTo(moments("a", 0, 50));
     }
 
+    /** A map that travels in the index has a number on the index's track, and is not lost with the index of that number. */
+    @Test
+    void andSoIsTheIndex() throws Exception {
+        onAir(1);
+        cluster.stored.keySet().removeIf(key -> SegmentKey.track(key) == TrackLayout.INDEX_TRACK);
+
+        pass(25_000);
+
+        assertThat(track(TrackLayout.INDEX_TRACK)).containsOnlyKeys(1);
+        assertThat(played()).isEqualTo(moments("a", 0, 1));
+        assertThat(cluster.text("tv/900-init.mp4")).isEqualTo("init a");
+    }
+
     @Test
     void aStandbyThatHasReadThePagesNeedsNoOriginForThem() throws Exception {
         encoder.tags = "#EXT-X-VENDOR:" + "x".repeat(9_000) + "\n";
@@ -219,7 +234,30 @@ class LostPastTest extends ChannelStage {
     }
 
     @Test
-    void twoPublishersDoNotFightOverAnEndThatWaitsInVain() throws Exception {
+    void anEndThatWaitsKeepsOffNoStandbyWhoseEncoderRuns() throws Exception {
+        try (Cdn cdn = new Cdn()) {
+            AtomicBoolean refuses = serve(cdn);
+            fetcher(cdn, false);
+            air(1, 6);
+            loseTheMedia(refuses);
+            encoder.segment(6, HIGH, LOW);
+            outlast(5_000);
+            encoder.end(HIGH, LOW);
+            pass(SEGMENT_MS);
+
+            encoder = other();
+            LiveChannel standby = publisher(encoder, true);
+            air(7, 10);
+
+            assertThat(states).containsEntry(standby, State.PUBLISHING);
+            assertThat(cluster.text("tv/900.m3u8")).contains("900-0.m4s", "900-9.m4s");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void twoPublishersDoNotFightOverAnEndThatWaitsInVain(int heldMs) throws Exception {
+        endAfterMs = heldMs;
         try (Cdn cdn = new Cdn()) {
             AtomicBoolean refuses = serve(cdn);
             fetcher(cdn, false);
@@ -311,10 +349,11 @@ class LostPastTest extends ChannelStage {
         encoder.window = 100;
         encoder.isEvent = true;
         encoder.segment(0, HIGH, LOW);
+        Path served = encoder.folder;
         cdn.script = ask -> {
             try {
                 return ask.name().endsWith(".m3u8")
-                        ? Cdn.ok(Files.readString(encoder.folder.resolve(ask.name())))
+                        ? Cdn.ok(Files.readString(served.resolve(ask.name())))
                         : refuses.get() && ask.name().matches(".*-[0-5].m4s")
                                 ? Cdn.status(503)
                                 : Cdn.ok(Cdn.media(ask.name()));
@@ -327,7 +366,7 @@ class LostPastTest extends ChannelStage {
 
     private void fetcher(Cdn cdn, boolean standby) throws IOException {
         Input input = new Input(List.of(cdn.url("/top.m3u8").toString()), cdn.access(), Input.Flag.PUBLIC_URLS);
-        running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
+        running.add(new LiveChannel(cluster, "tv", input, endAfterMs, standby, env, notices::add));
         pass(SEGMENT_MS);
     }
 
@@ -398,7 +437,7 @@ class LostPastTest extends ChannelStage {
 
     private LiveChannel publisher(ScriptedEncoder source, boolean standby) {
         Input input = new Input(source.manifests(manifest), SourceAccess.NONE);
-        running.add(new LiveChannel(cluster, "tv", input, 3000, standby, env, notices::add));
+        running.add(new LiveChannel(cluster, "tv", input, endAfterMs, standby, env, notices::add));
         return running.getLast();
     }
 

@@ -589,7 +589,11 @@ public final class LiveChannel {
         readyMs = hasNews || leaps ? Math.min(readyMs, nowMs) : Long.MAX_VALUE;
         if (hasNews
                 && nowMs - readyMs >= Math.max(LEAST_GRACE_MS, paceMs / 4)
-                && nowMs - sinceMs >= quietMs(stream.source().segmentMs())) {
+                && nowMs - sinceMs >= quietMs(stream.source().segmentMs())
+                && (stream.hasTaken()
+                        || nowMs - sinceMs
+                                >= (LiveStream.LIFE_SIGN_SEGMENTS + 1L)
+                                        * stream.source().segmentMs())) {
             takeOver(watched, nowMs);
         }
     }

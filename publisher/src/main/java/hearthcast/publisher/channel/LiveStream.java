@@ -51,6 +51,9 @@ public final class LiveStream {
     /** Holds the end back for {@link #BREAK_MS} and the time that a restarted encoder needs for its first segment. */
     public static final long USUAL_END = -1;
 
+    /** An end that waits shows life so seldom that a standby with further segments still takes over. */
+    static final int LIFE_SIGN_SEGMENTS = 2;
+
     private static final long BREAK_MS = 10_000;
 
     /** How long renditions that have not appeared are waited for, before players are offered the others. */
@@ -386,7 +389,11 @@ public final class LiveStream {
 
     /** Whether it has something for players that they have not had: a segment, or the end. */
     boolean hasNews(long nowMs) {
-        return tracks().stream().anyMatch(track -> !track.run().isEmpty()) || isEnding(nowMs);
+        return hasTaken() || isEnding(nowMs);
+    }
+
+    boolean hasTaken() {
+        return tracks().stream().anyMatch(track -> !track.run().isEmpty());
     }
 
     /** The end also waits for listed segments. One that cannot be read gets as long as an encoder does to return. */
@@ -422,7 +429,9 @@ public final class LiveStream {
         refresh(nowMs);
         ended = isEndDue(destination, nowMs) && mayEnd.getAsBoolean();
         // Standbys would take a publisher that holds its end back for dead, and then each other.
-        boolean showsLife = source.hasEnded() && mending.isBusy() && nowMs - indexedAtMs >= source.segmentMs();
+        boolean showsLife = source.hasEnded()
+                && mending.isBusy()
+                && nowMs - indexedAtMs >= (long) LIFE_SIGN_SEGMENTS * source.segmentMs();
         if (mending.pollNeedsIndex() || showsLife) {
             dirty = true;
             published = Map.of();

@@ -311,6 +311,7 @@ public final class LiveFiles {
         (keys.isEmpty() ? Map.<String, NavigableMap<Long, Placed>>of() : named)
                 .forEach((name, ofName) -> ofName.forEach((offset, placed) -> {
                     List<Long> its = placed.pieces.stream()
+                            .filter(piece -> piece.inline() == null)
                             .map(piece -> piece.key(edition))
                             .filter(keys::contains)
                             .toList();
@@ -331,7 +332,11 @@ public final class LiveFiles {
 
     /** Of those that are listed. */
     public synchronized int countLost() {
-        return lostFiles.values().stream().mapToInt(Set::size).sum();
+        return (int) lostFiles.values().stream()
+                .flatMap(Set::stream)
+                .distinct()
+                .filter(this::isLost)
+                .count();
     }
 
     /**
@@ -385,7 +390,7 @@ public final class LiveFiles {
     }
 
     private boolean isLost(Piece piece) {
-        return lost.contains(piece.key(edition));
+        return piece.inline() == null && lost.contains(piece.key(edition));
     }
 
     /** By the index's name. */
