@@ -353,6 +353,7 @@
     <field name="origin" id="3" type="uint8" description="The origin's place in the directory. The answer repeats it, since it may come from another address."/>
     <field name="unheralded" id="4" type="uint8" description="1 if no Herald has reached it lately. Shards of 0.4.0 leave it out, and understand none."/>
     <field name="placementBytesPerS" id="5" type="int32" description="This origin's part of what the shard has lately sent homes. It counts only if one of the two is of 0.6.0. Shards of 0.5.0 leave it out."/>
+    <field name="reserves" id="6" type="uint8" description="1, since it keeps to what it reserves. Shards of 0.6.0 leave it out."/>
   </sbe:message>
   <sbe:message name="Capacity" id="24" description="What an origin can send.">
     <field name="stampUs" id="1" type="int64"/>

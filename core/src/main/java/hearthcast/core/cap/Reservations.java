@@ -1,5 +1,6 @@
 package hearthcast.core.cap;
 
+import hearthcast.protocol.Times;
 import static hearthcast.core.cap.Quota.LOAN_US;
 import static hearthcast.core.cap.Quota.MARGIN_US;
 import static hearthcast.core.cap.Quota.TERM_US;
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an origin withholds of its share for senders' {@link Quota}s: its part of each floor that is not lent to it, and what
  * it has granted. A grant gives a loan back first. The rest is <em>extra</em>, and extras leave room for every floor, since all
- * loans may end together. One thread at a time may use an instance.
+ * loans may end together.
+ *
+ * <p>Every sender asks every origin, so a request counts only its own sender again. Terms that end by themselves are noticed at the
+ * next tick, which {@link Quota#MARGIN_US} allows for. One thread at a time may use an instance.
  */
 public final class Reservations {
     /** Of a share, floors and extras together. Placement is worth more than content, but homes can provoke it. */
@@ -30,6 +34,9 @@ public final class Reservations {
 
     /** A silent shard of 0.6.0 may only be cut off. It then sends more than it last told, since its homes ask for second opinions. */
     private static final long CUT_OFF_FACTOR = 2;
+
+    /** Of a share, for all such shards together, as in 0.6.0. They may as well be dead. */
+    private static final double MOST_GUESSED_PART = 0.5;
 
     /** The origin's share of the cap. Rates are in bytes a second. */
     public interface Share {
@@ -79,6 +86,29 @@ public final class Reservations {
 
         long toldBytesPerS;
         long toldUs;
+        Sums counted = Sums.ZERO;
+    }
+
+    /**
+     * Over one sender, or all.
+     *
+     * @param guessed what silent shards of 0.6.0 may be sending, beyond {@code reserved}
+     * @param rivalParts the floors' parts of the runs that want an extra
+     */
+    private record Sums(
+            long reserved, long guessed, long owed, long extra, long wantedExtra, long rivalParts, int unknown) {
+        static final Sums ZERO = new Sums(0, 0, 0, 0, 0, 0, 0);
+
+        Sums replacing(Sums before, Sums after) {
+            return new Sums(
+                    reserved - before.reserved + after.reserved,
+                    guessed - before.guessed + after.guessed,
+                    owed - before.owed + after.owed,
+                    extra - before.extra + after.extra,
+                    wantedExtra - before.wantedExtra + after.wantedExtra,
+                    rivalParts - before.rivalParts + after.rivalParts,
+                    unknown - before.unknown + after.unknown);
+        }
     }
 
     private final LongSupplier clockUs;
@@ -87,10 +117,15 @@ public final class Reservations {
     private final Share share;
     private final Map<Long, Sender> senders = new HashMap<>();
 
-    private long roomBytesPerS;
+    // As of the last survey.
+    private long surveyedUs = Times.LONG_AGO;
+    private Floors floors = Floors.NONE;
+    private long wholeBytesPerS;
+    private long floorsBytesPerS;
+
+    private Sums sums = Sums.ZERO;
     private long demandBytesPerS;
     private boolean isBusy;
-    private boolean isBlind;
     private volatile long withheldBytesPerS;
     private volatile boolean isOverdrawn = true;
 
@@ -120,7 +155,11 @@ public final class Reservations {
     /** Null for a sender that is not listed. Content has made room by the time that this returns. */
     public @Nullable Grant onRequest(Request request) {
         long nowUs = clockUs.getAsLong();
-        survey(nowUs);
+        if (nowUs - surveyedUs > Quota.TICK_US
+                || share.bytesPerS() != wholeBytesPerS
+                || !share.floors().equals(floors)) {
+            survey(nowUs);
+        }
         Sender sender = senders.get(request.sender());
         if (sender == null) {
             return null;
@@ -131,7 +170,7 @@ public final class Reservations {
         long tokenUs = request.token() - tokenOffset;
         if (tokenUs >= startedUs && tokenUs <= nowUs) {
             sender.lent.add(request.lent(), tokenUs + LOAN_US);
-            if (isBlind) {
+            if (isBlind(nowUs)) {
                 run.granted.add(request.held(), untilUs);
                 run.extra.add(request.held(), untilUs);
             }
@@ -140,11 +179,12 @@ public final class Reservations {
         sender.toldBytesPerS = 0;
         long back = Math.min(request.wanted(), Math.min(request.lent(), sender.part));
         run.wantedExtra = request.wanted() - back;
-        survey(nowUs);
-        long extra = isBlind ? 0 : extraFor(sender, run, nowUs);
+        recount(sender, nowUs);
+        long extra = isBlind(nowUs) ? 0 : extraFor(sender, run, nowUs);
         run.extra.add(extra, untilUs);
         run.granted.add(back + extra, untilUs);
-        follow();
+        recount(sender, nowUs);
+        limitContent(nowUs);
         return new Grant(
                 request.run(),
                 request.origin(),
@@ -156,12 +196,17 @@ public final class Reservations {
                 isBusy);
     }
 
-    /** A shard has told of this origin's part of what it has lately sent. One of 0.6.0 does no more than that. */
+    /**
+     * A shard of 0.6.0 has told of this origin's part of what it has lately sent. It holds no grant and has no use for a floor, and
+     * neither has its successor for longer than a loan lasts.
+     */
     public void onTold(long shard, long bytesPerS) {
         Sender sender = senders.get(shard);
         if (sender != null && sender.runs.isEmpty()) {
             sender.toldBytesPerS = bytesPerS;
             sender.toldUs = clockUs.getAsLong();
+            sender.lent.add(sender.part, sender.toldUs + LOAN_US);
+            sender.isKnown = true;
         }
     }
 
@@ -173,70 +218,82 @@ public final class Reservations {
     /** Limits content. Call it every {@link Quota#TICK_US}, and when the share changes. */
     public void follow() {
         long nowUs = clockUs.getAsLong();
-        long whole = survey(nowUs);
-        long floors = 0;
-        long owed = 0;
-        long most = (long) (MOST_PART * (double) whole);
-        long reserved = 0;
-        for (Sender sender : senders.values()) {
-            long granted = 0;
-            long extra = 0;
-            for (Run run : sender.runs.values()) {
-                granted += run.granted.at(nowUs);
-                extra += run.extra.at(nowUs);
-            }
-            long told = sender.toldBytesPerS * (nowUs - sender.toldUs > TERM_US ? CUT_OFF_FACTOR : 1);
-            sender.latelyUnlent.add(sender.unlent, nowUs + SECOND_US);
-            sender.unlent = Math.max(0, sender.part - sender.lent.at(nowUs));
-            long ofFloor = Math.max(sender.unlent, sender.latelyUnlent.at(nowUs));
-            reserved += Math.max(ofFloor + granted, Math.min(told, most));
-            floors += sender.part;
-            owed += Math.max(sender.part + extra, granted);
-        }
-        withheldBytesPerS = Math.min(whole, Math.max(isBlind ? most : 0, reserved));
-        isBusy = (double) (demandBytesPerS + floors) >= BUSY_PART * (double) whole;
-        isOverdrawn = isBlind || owed > Math.max(whole, floors);
+        survey(nowUs);
+        limitContent(nowUs);
+    }
+
+    private void limitContent(long nowUs) {
+        long whole = wholeBytesPerS;
+        long reserved = sums.reserved + Math.min(sums.guessed, (long) (MOST_GUESSED_PART * (double) whole));
+        withheldBytesPerS = Math.clamp(reserved, isBlind(nowUs) ? (long) (MOST_PART * (double) whole) : 0, whole);
+        isBusy = (double) (demandBytesPerS + floorsBytesPerS) >= BUSY_PART * (double) whole;
+        isOverdrawn = isBlind(nowUs) || sums.owed > Math.max(whole, floorsBytesPerS);
         share.limitContent(whole - withheldBytesPerS);
     }
 
-    /** Brings the senders up to date with the directory, and returns the share. */
-    private long survey(long nowUs) {
-        Floors floors = share.floors();
-        long whole = share.bytesPerS();
-        double part = floors.partOf(whole);
-        roomBytesPerS = (long) (MOST_PART * (double) Math.min(whole, share.lastingBytesPerS()));
-        isBlind = false;
-        for (Sender sender : senders.values()) {
-            sender.part = 0;
+    /** Whether a sender may hold grants of an earlier start that this one knows nothing of. */
+    private boolean isBlind(long nowUs) {
+        return sums.unknown > 0 && nowUs - startedUs < KEPT_US;
+    }
+
+    /** Brings all senders up to date with the directory and the time. */
+    private void survey(long nowUs) {
+        surveyedUs = nowUs;
+        floors = share.floors();
+        wholeBytesPerS = share.bytesPerS();
+        floorsBytesPerS = 0;
+        double part = floors.partOf(wholeBytesPerS);
+        floors.bySender().keySet().forEach(id -> senders.computeIfAbsent(id, _ -> new Sender()));
+        sums = Sums.ZERO;
+        senders.entrySet().removeIf(each -> {
+            Sender sender = each.getValue();
+            Long floor = floors.bySender().get(each.getKey());
             sender.runs.values().removeIf(run -> nowUs - run.heardUs > KEPT_US);
-        }
-        floors.bySender().forEach((id, floor) -> {
-            Sender sender = senders.computeIfAbsent(id, _ -> new Sender());
-            sender.part = (long) Math.ceil(part * (double) floor);
-            roomBytesPerS -= sender.part;
-            isBlind |= !sender.isKnown && nowUs - startedUs < KEPT_US;
+            if (floor == null && sender.runs.isEmpty()) {
+                return true;
+            }
+            sender.part = floor == null ? 0 : (long) Math.ceil(part * (double) floor);
+            floorsBytesPerS += sender.part;
+            sender.counted = Sums.ZERO;
+            recount(sender, nowUs);
+            return false;
         });
-        senders.entrySet()
-                .removeIf(each ->
-                        each.getValue().runs.isEmpty() && !floors.bySender().containsKey(each.getKey()));
-        return whole;
+    }
+
+    private void recount(Sender sender, long nowUs) {
+        long granted = 0;
+        long extra = 0;
+        long wantedExtra = 0;
+        long rivalParts = 0;
+        for (Run run : sender.runs.values()) {
+            granted += run.granted.at(nowUs);
+            extra += run.extra.at(nowUs);
+            wantedExtra += run.wantedExtra;
+            rivalParts += run.wantedExtra > 0 ? sender.part : 0;
+        }
+        sender.latelyUnlent.add(sender.unlent, nowUs + SECOND_US);
+        sender.unlent = Math.max(0, sender.part - sender.lent.at(nowUs));
+        boolean isSilent = nowUs - sender.toldUs > TERM_US;
+        long reserved = Math.max(
+                Math.max(sender.unlent, sender.latelyUnlent.at(nowUs)) + granted, isSilent ? 0 : sender.toldBytesPerS);
+        Sums counted = new Sums(
+                reserved,
+                isSilent ? Math.max(0, CUT_OFF_FACTOR * sender.toldBytesPerS - reserved) : 0,
+                Math.max(sender.part + extra, granted),
+                extra,
+                wantedExtra,
+                rivalParts,
+                sender.isKnown ? 0 : 1);
+        sums = sums.replacing(sender.counted, counted);
+        sender.counted = counted;
     }
 
     /** Where more is wanted than there is room for, each that wants any may have a part in proportion to its floor. */
     private long extraFor(Sender asker, Run asking, long nowUs) {
-        long othersHave = 0;
-        long othersWant = 0;
-        double rivalParts = 0;
-        for (Sender sender : senders.values()) {
-            for (Run run : sender.runs.values()) {
-                boolean isOther = !run.equals(asking);
-                othersHave += isOther ? run.extra.at(nowUs) : 0;
-                othersWant += isOther ? run.wantedExtra : 0;
-                rivalParts += run.wantedExtra > 0 ? (double) sender.part : 0;
-            }
-        }
-        long fair = (long) ((double) roomBytesPerS * (double) asker.part / Math.max(1, rivalParts));
-        long most = Math.min(roomBytesPerS - othersHave, Math.max(fair, roomBytesPerS - othersWant));
-        return Math.clamp(most, 0, asking.wantedExtra);
+        long room = (long) (MOST_PART * (double) Math.min(wholeBytesPerS, share.lastingBytesPerS())) - floorsBytesPerS;
+        long othersHave = sums.extra - asking.extra.at(nowUs);
+        long othersWant = sums.wantedExtra - asking.wantedExtra;
+        long fair = (long) ((double) room * (double) asker.part / (double) Math.max(1, sums.rivalParts));
+        return Math.clamp(Math.min(room - othersHave, Math.max(fair, room - othersWant)), 0, asking.wantedExtra);
     }
 }

@@ -244,7 +244,8 @@ final class Central {
                             .shard(own)
                             .origin((short) place)
                             .unheralded((short) (isUnheralded ? 1 : 0))
-                            .placementBytesPerS((int) (sendingBytesPerS * part)));
+                            .placementBytesPerS((int) (sendingBytesPerS * part))
+                            .reserves((short) 1));
         }
         down = agreedDown(nowUs);
         unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);

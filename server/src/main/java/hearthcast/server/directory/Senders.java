@@ -22,7 +22,8 @@ import java.util.Map;
 /**
  * Reads senders' {@link Floors} from a directory, for both sides of a reservation. A scheduler's floor follows its share for the
  * directory, so origins go by what is held of that until it has confirmed a fall. Replicas confirm nothing, and so keep to the
- * least unless they know that their directory is current.
+ * least unless they know that their directory is current. Under a cap of 0 no origin could grant the ledger more, so it keeps its
+ * floor as a scheduler does: a change of the cap is not in force until it has reached the ledger too.
  */
 public final class Senders {
     /** A shard goes by its address, and any other sender by a number below zero. */
@@ -93,7 +94,9 @@ public final class Senders {
                 .flatMap(origin -> listing.layout().addresses(origin).stream().min(byFit).stream())
                 .map(Addresses::of)
                 .toList();
-        return new Standing(idOf(me), isCurrent ? floorOfReplica(listing, me) : least(me), origins);
+        long floor = floorOfReplica(listing, me);
+        boolean isKept = isCurrent || (floor == Floors.UNLIMITED && me.role() == Role.LEDGER);
+        return new Standing(idOf(me), isKept ? floor : least(me), origins);
     }
 
     /** Of a replica that has no directory. */

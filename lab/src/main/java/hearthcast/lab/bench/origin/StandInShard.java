@@ -79,6 +79,7 @@ final class StandInShard implements AutoCloseable {
                         .origin((short) 0)
                         .shard(socket.address())
                         .placementBytesPerS(0)
+                        .reserves((short) 1)
                         .stampUs(Loop.nowUs()));
         loop.after(WANT_EVERY_US, this::want);
     }
