@@ -1,5 +1,7 @@
 package hearthcast.core;
 
+import hearthcast.protocol.message.PollEncoder;
+import hearthcast.protocol.Env;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.cap.Floors;
@@ -97,6 +99,7 @@ class PlacementUnderCapTest {
 
         assertThat(bytesPerSWith(100, 4)).isBetween(FLOOR * 8 / 10, FLOOR);
         assertThat(shard.counters().get(ShardCounter.ASKS_SHED)).isPositive();
+        assertThat(shard.counters().get(ShardCounter.ASKS_OVER_CAP)).isPositive();
         assertThat(busiestSecond).isLessThanOrEqualTo(SHARE);
     }
 
@@ -116,7 +119,7 @@ class PlacementUnderCapTest {
     @Test
     void whatAShardOf060TellsStillCountsAndTwiceWhileItIsSilent() {
         stage.shard(Stage.SHARD_A);
-        startOrigin();
+        startOriginThatHearsPollsOf060();
         bytesPerSWith(0, 4);
 
         long sent = bytesPerSWith(200, 10);
@@ -261,15 +264,45 @@ class PlacementUnderCapTest {
     }
 
     private void startOrigin() {
+        stage.start(Stage.ORIGIN, this::origin);
+    }
+
+    /** It sends itself each poll again, without the last field. */
+    private void startOriginThatHearsPollsOf060() {
+        stage.start(Stage.ORIGIN, env -> new Node() {
+            private final ServerLink link = new ServerLink(env, () -> Stage.KEYS);
+            private final Origin origin = origin(env);
+
+            @Override
+            public void onDatagram(DirectBuffer datagram, int length, long from) {
+                if (from != Stage.SHARD_A) {
+                    origin.onDatagram(datagram, length, from);
+                } else if (link.open(datagram, length, from) && link.inbound().type() == PollDecoder.TEMPLATE_ID) {
+                    PollDecoder told = link.inbound().read(new PollDecoder());
+                    PollEncoder poll = new PollEncoder();
+                    MessageEncoderFlyweight shorter = cutBefore(PollEncoder.reservesEncodingOffset(), poll);
+                    link.begin(shorter);
+                    poll.stampUs(told.stampUs()).shard(told.shard()).origin(told.origin());
+                    poll.unheralded(told.unheralded()).placementBytesPerS(told.placementBytesPerS());
+                    link.sendToServer(Stage.ORIGIN, shorter);
+                }
+            }
+
+            @Override
+            public void onWake() {
+                origin.onWake();
+            }
+        });
+    }
+
+    private Origin origin(Env env) {
         var share = new Reservations.Fixed(SHARE, new Floors(SHARE, floors), limit -> contentBytesPerS = limit);
-        stage.start(
-                Stage.ORIGIN,
-                env -> new Origin(
-                        env,
-                        () -> Stage.KEYS,
-                        stage,
-                        new EgressLimiter(SHARE, env.nowUs()),
-                        new Reservations(env::nowUs, env.random().nextLong(), share)));
+        return new Origin(
+                env,
+                () -> Stage.KEYS,
+                stage,
+                new EgressLimiter(SHARE, env.nowUs()),
+                new Reservations(env::nowUs, env.random().nextLong(), share));
     }
 
     /** What the shard sends while so many more homes ask. */

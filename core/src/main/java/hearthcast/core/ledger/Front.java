@@ -162,7 +162,7 @@ public final class Front implements Node {
             counters.increment(FrontCounter.WRONG_GROUP);
         } else if (env.isBackedUp()) {
             // Not even a refusal could leave. The box keeps its receipts, and sends them again.
-            counters.increment(FrontCounter.SHED);
+            counters.increment(FrontCounter.OVER_CAP);
         } else if (log.leader() != replica && !log.relays(batch.id() ^ batch.box())) {
             turnAway(batch, FrontCounter.REDIRECTED);
         } else if (uncommittedEntries >= MAX_UNCOMMITTED_ENTRIES) {

@@ -11,6 +11,8 @@ public enum FrontCounter {
     REDIRECTED,
     /** Batches turned away because too many entries await commit. */
     SHED,
+    /** Batches dropped unanswered because the cap leaves no room for answers. */
+    OVER_CAP,
     /** Batches whose entry was not seen to commit. */
     UNCOMMITTED,
     /** Batches turned away because they name a key epoch or a form of receipt that this replica has yet to learn. */

@@ -233,6 +233,7 @@ public final class Shard implements Node {
         }
         if (backlog.sheds(datagram, length, isBackedUp)) {
             counters.increment(ShardCounter.ASKS_SHED);
+            counters.add(ShardCounter.ASKS_OVER_CAP, isBackedUp ? 1 : 0);
             return;
         }
         nowUs = env.nowUs();

@@ -13,6 +13,8 @@ public enum ShardCounter {
     ASKS_UNMET_LAST_RESORT,
     ASKS_OVER_LIMIT,
     ASKS_SHED,
+    /** Those of them that were dropped because the cap leaves no room for answers. */
+    ASKS_OVER_CAP,
     ANSWERS_LOWERED,
     SEGMENTS_GRANTED,
     LEASES,

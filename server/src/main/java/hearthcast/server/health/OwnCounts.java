@@ -31,6 +31,7 @@ final class OwnCounts {
 
     private static final String SHARE = "origin_cap_bytes_per_second";
     private static final String ENROLLED = "control_enrolled";
+    private static final String DROPPED = "reserved_dropped_bytes";
     private static final String UPLOADS = "origin_uploads";
     private static final String SENT = "origin_egress_bytes";
 
@@ -93,7 +94,7 @@ final class OwnCounts {
             case SHARD -> now(servers, "scheduler_boxes", Integer.toString(post.shard())) == 0;
             case ENROLMENT -> true;
             case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0;
-            case LEDGER -> receiptsWait(servers) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
+            case LEDGER -> receiptsWait(servers) || isOverCap(post) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
             case ORIGIN -> hasHadShare(servers.getFirst()) && isIdle(servers.getFirst(), origins);
         };
     }
@@ -102,6 +103,9 @@ final class OwnCounts {
     Cause cause(Post post, boolean isBorneOut) {
         List<Server> servers = post.servers();
         String shard = Integer.toString(post.shard());
+        if (isOverCap(post)) {
+            return Cause.OVER_CAP;
+        }
         return switch (post.service()) {
             case PLAY -> isCapFull(servers) ? Cause.CAP_FULL : Cause.REFUSED;
             case ORIGIN, DIRECTORY, ENROLMENT -> Cause.UNREACHABLE;
@@ -131,6 +135,21 @@ final class OwnCounts {
 
     private static Cause ofDatagrams(double unsent, double answered) {
         return unsent > 0 ? Cause.SENDS_FAIL : answered > 0 ? Cause.ANSWERS_LOST : Cause.UNREACHABLE;
+    }
+
+    /** Whether it has turned homes away for want of room under the cap. */
+    private boolean isOverCap(Post post) {
+        List<Server> servers = post.servers();
+        String shard = Integer.toString(post.shard());
+        double turnedAway =
+                switch (post.service()) {
+                    case PLAY, ORIGIN -> 0;
+                    case DIRECTORY -> growth(servers, "directory_refused");
+                    case ENROLMENT -> growth(servers, DROPPED);
+                    case SHARD -> growth(servers, DROPPED, shard) + growth(servers, "scheduler_asks_over_cap", shard);
+                    case LEDGER -> growth(servers, DROPPED) + growth(servers, "ledger_over_cap");
+                };
+        return turnedAway > 0;
     }
 
     private boolean receiptsWait(List<Server> group) {

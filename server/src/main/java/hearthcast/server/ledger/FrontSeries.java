@@ -17,6 +17,7 @@ final class FrontSeries {
             case WRONG_GROUP -> counter("ledger_wrong_group", "Batches from boxes of another ledger group.");
             case REDIRECTED -> counter("ledger_redirected", "Batches sent on to the leader.");
             case SHED -> counter("ledger_shed", "Batches turned away because too many await commit.");
+            case OVER_CAP -> counter("ledger_over_cap", "Batches dropped because the cap leaves no room for answers.");
             case UNCOMMITTED -> counter("ledger_uncommitted", "Batches that were not seen to commit.");
             case KEYS_BEHIND -> counter("ledger_keys_behind", "Batches that this replica cannot judge yet.");
             case TOO_MANY_STARTS ->

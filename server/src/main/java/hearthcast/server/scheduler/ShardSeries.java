@@ -31,6 +31,8 @@ final class ShardSeries {
                         "Those of them by viewers who could not wait, and had tried their nearest shards.");
             case ASKS_OVER_LIMIT -> counter("scheduler_asks_over_limit", "Asks over one home's limit.");
             case ASKS_SHED -> counter("scheduler_asks_shed", "Asks dropped unread, since the shard was behind.");
+            case ASKS_OVER_CAP ->
+                counter("scheduler_asks_over_cap", "Those of them dropped because the cap leaves no room for answers.");
             case ANSWERS_LOWERED ->
                 counter(
                         "scheduler_answers_lowered",

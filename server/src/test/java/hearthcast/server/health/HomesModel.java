@@ -254,7 +254,7 @@ final class HomesModel {
         run(seconds, _ -> {});
     }
 
-    private void count(Server server, String counter, double amount) {
+    void count(Server server, String counter, double amount) {
         counters.get(server).merge(counter, amount, Double::sum);
     }
 

@@ -1,5 +1,6 @@
 package hearthcast.server.health;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -79,6 +80,36 @@ class JudgeTest {
         assertThat(model.judgement.findings())
                 .extracting(Failing::name)
                 .containsExactlyInAnyOrder("ledger-0", "ledger-1", "ledger-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEDGER, ledger_over_cap", "LEDGER, reserved_dropped_bytes", "DIRECTORY, directory_refused"})
+    void aServerThatTheCapStarvesIsNotBlamedOnItsDisksOrFirewalls(Service service, String counter) {
+        HomesModel model = new HomesModel(0, 1).withHomes(24, 6);
+        Subject starved = model.subjects(service).getFirst();
+        model.isHidden = (_, subject) -> subject.equals(starved);
+
+        model.run(120, _ -> model.count(model.serverOf(starved), counter, 1));
+
+        assertThat(model.judgement.findings()).extracting(Failing::cause).containsOnly(Cause.OVER_CAP);
+    }
+
+    /** Were no other network to speak for the origin, the liar would look just like the only homes of a slow one. */
+    @Test
+    void aLiarWhoReallyFetchesFarMoreThanAnOriginSendsIsOutvotedByOneNetwork() {
+        HomesModel model = new HomesModel(0, 2).withHomes(10, 1);
+        Subject blamed = model.subjects(Service.ORIGIN).getFirst();
+        Subject praised = model.subjects(Service.ORIGIN).getLast();
+        model.addLiars(
+                1_000,
+                LIARS_NETWORK,
+                () -> List.of(new Word(blamed, Outcome.SLOW, 0).pack(), new Word(praised, Outcome.SERVED, 0).pack()));
+
+        model.run(120, judgement -> {
+            model.count(model.serverOf(praised), "origin_uploads", 500);
+            model.count(model.serverOf(praised), "origin_egress_bytes", 500_000);
+            noAlarm(judgement);
+        });
     }
 
     @Test
