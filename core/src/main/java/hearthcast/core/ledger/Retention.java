@@ -5,6 +5,9 @@ sealed interface Retention {
     /** A stamp is 16 bits of time, and this if the time is in hours. */
     int DATED = 1 << Short.SIZE;
 
+    /** The most that a box has beside its highest, however old. By age it is as many as a box that restarts daily has anyway. */
+    int KEPT_FOR_GOOD = 8;
+
     /** The rule that holds after so many ticks of the {@link Pendulum}, and so many receipts. */
     static Retention of(int ticks, long receipts) {
         return ticks == 0 ? new ByCount(receipts) : new ByAge((ticks - 1) / ByAge.TICKS_PER_HOUR);
@@ -46,7 +49,7 @@ sealed interface Retention {
 
         @Override
         public int keptOf(int asked) {
-            return OpenStarts.KEPT;
+            return KEPT_FOR_GOOD;
         }
 
         @Override
@@ -65,9 +68,6 @@ sealed interface Retention {
         static final int MOST = 64;
         static final long RECENT_RECEIPTS = 1L << 28;
 
-        /** Those that a box has, however old, once lower starts have turned up late. */
-        static final int KEPT_OF_CLONES = 8;
-
         private static final int TICK_BITS = 22;
 
         @Override
@@ -83,7 +83,7 @@ sealed interface Retention {
 
         @Override
         public int keptOf(int asked) {
-            return Math.clamp(asked, OpenStarts.KEPT, KEPT_OF_CLONES);
+            return Math.clamp(asked, OpenStarts.KEPT, KEPT_FOR_GOOD);
         }
 
         @Override

@@ -149,7 +149,7 @@ class AgeingTest {
     }
 
     @Test
-    void aBoxThatRestartsDailyTakesAWeeksMemoryAndKeepsItsLastThreeStartsForGood() {
+    void aBoxThatRestartsDailyTakesAWeeksMemoryAndKeepsItsLastNineStartsForGood() {
         for (int day = 1; day <= 30; day++) {
             age(Duration.ofDays(1));
             claim(term(day, false), 0);
@@ -158,8 +158,8 @@ class AgeingTest {
 
         age(Duration.ofDays(100));
         claim(term(31, false), 0);
-        assertThat(claim(term(28, false), 1)).isEqualTo(Outcome.TOO_OLD);
-        assertThat(claim(term(29, false), 1)).isEqualTo(Outcome.OVERTAKEN);
+        assertThat(claim(term(22, false), 1)).isEqualTo(Outcome.TOO_OLD);
+        assertThat(claim(term(23, false), 1)).isEqualTo(Outcome.OVERTAKEN);
     }
 
     /** 0.6.0 stamped them with a count of receipts, which says nothing of their age. */

@@ -36,7 +36,9 @@ final class CloneStory {
     private Set<List<Lease>> claims = new LinkedHashSet<>();
     private Saved backup;
     private Saved latestClose;
+    private final Set<Lease> expired = new HashSet<>();
     private long paidBytes;
+    private int ticksPerStep = 1;
 
     /** Backups and closes fall on both sides of the change from the rules of 0.6.0. */
     private final int firstTick;
@@ -50,10 +52,17 @@ final class CloneStory {
         latestClose = backup;
     }
 
+    /** Each step then takes half a day by the ledger's clock. Returns how many leases it refused as too old. */
+    int runForMonths() {
+        ticksPerStep = 12 * 60;
+        run();
+        return expired.size();
+    }
+
     void run() {
         world.faultRate = 0.15;
         for (int step = 0; step < 150; step++) {
-            if (step >= firstTick) {
+            for (int tick = 0; step >= firstTick / (ticksPerStep == 1 ? 1 : 10) && tick < ticksPerStep; tick++) {
                 apply(LedgerEntry.ticking(world.accounts.ticks()));
             }
             Clone clone = any(clones);
@@ -78,7 +87,7 @@ final class CloneStory {
         assertThat(paidBytes)
                 .isBetween(LEASE_BYTES * (credited.size() - pastTelling), LEASE_BYTES * credited.size())
                 .isEqualTo(world.accounts.bytes());
-        assertThat(proved.stream().filter(lease -> !credited.contains(lease) && !destroyed.contains(lease)))
+        assertThat(proved.stream().filter(lease -> !credited.contains(lease) && !destroyed.contains(lease) && !expired.contains(lease)))
                 .isEmpty();
         assertThat(proved.containsAll(credited)).isTrue();
     }
@@ -122,17 +131,35 @@ final class CloneStory {
             apply(LedgerEntry.adopting(latest.scan().next(), latest.periods().open(), names.size()));
             Set<List<Lease>> ourClaims = claims;
             claims = new LinkedHashSet<>(latestClose.claims);
-            claims.addAll(ourClaims);
+            for (List<Lease> claim : ourClaims) {
+                if (ticksPerStep > 1 && hasForgotten(latest, claim.getFirst())) {
+                    expired.addAll(claim);
+                } else {
+                    claims.add(claim);
+                }
+            }
         }
         apply(LedgerEntry.settling(new Settlement(
                 adopts ? names : List.of(), latest.history(), List.of(), UnreconciledRestore.Carried.UNKNOWN, false)));
     }
 
-    private void onCommit(byte[] committed) {
+    /** What a restored ledger has credited of such a start, it takes back on adopting these accounts. */
+    private boolean hasForgotten(Accounts closed, Lease lease) {
+        LedgerEntry probe = new LedgerEntry();
+        probe.claim(clones.getFirst().box.me.id(), lease.term, 0, lease.number, 1, Receipt.OF_RUN, false);
+        return EarlierRelease.copy(closed).apply(ByteBuffer.wrap(probe.take()))[0] == Account.Outcome.TOO_OLD.ordinal();
+    }
+
+    private void onCommit(byte[] committed, byte[] result) {
         entry.read(ByteBuffer.wrap(committed));
         for (int run = 0, claim = 0; run < entry.runs; run++) {
             for (; claim < entry.ends[run]; claim++) {
-                claims.add(leases(entry.terms[run], entry.number(claim), entry.form(claim)));
+                List<Lease> leases = leases(entry.terms[run], entry.number(claim), entry.form(claim));
+                if (ticksPerStep > 1 && (result[claim] & ~LedgerEntry.PROVISIONAL) == Account.Outcome.TOO_OLD.ordinal()) {
+                    expired.addAll(leases);
+                } else {
+                    claims.add(leases);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package hearthcast.core.ledger;
 
+import java.util.stream.LongStream;
 import static hearthcast.core.ledger.LedgerWorld.SECOND;
 import static hearthcast.core.ledger.TotalsTest.play;
 import static hearthcast.core.ledger.TotalsTest.prove;
@@ -57,6 +58,14 @@ class ClonesTest {
     @Property(tries = 100, seed = "4", shrinking = ShrinkingMode.OFF)
     void eachProvedLeaseIsPaidOnceThroughForksRollbacksAndRestoresOfTheLedger(@ForAll long seed) {
         new CloneStory(seed).run();
+    }
+
+    @Test
+    void andNeverTwiceThoughStartsAreForgottenBetweenABackupAndItsRestore() {
+        assertThat(LongStream.range(0, Integer.getInteger("seeds", 30))
+                        .map(seed -> new CloneStory(seed).runForMonths())
+                        .sum())
+                .isPositive();
     }
 
     @Property(tries = 200, seed = "2")
@@ -263,7 +272,7 @@ class ClonesTest {
 
         Retention later = Retention.of(0, 2 * Retention.ByCount.RECENT_RECEIPTS);
         OpenStarts.remember(account, 0, 200_000, 0, 0, Receipt.OF_RUN, later);
-        assertThat(account.starts[0]).hasSize(1 + Retention.ByCount.KEPT_OF_CLONES * wordsEach);
+        assertThat(account.starts[0]).hasSize(1 + Retention.KEPT_FOR_GOOD * wordsEach);
         assertThat(OpenStarts.remember(account, 0, 80_000, 0, 0, Receipt.OF_RUN, later))
                 .isEqualTo(Outcome.TOO_OLD);
     }

@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,7 +41,10 @@ final class LedgerWorld implements Directory, CreditLog {
     final Set<Long> down = new HashSet<>();
     final SplittableRandom random;
     Accounts accounts = new Accounts();
-    Consumer<byte[]> onCommit = _ -> {};
+    
+    /** Is shown each entry and its result. */
+    BiConsumer<byte[], byte[]> onCommit = (_, _) -> {};
+
     Keyring keys = KEYS;
     int leader = 2;
     boolean hasEveryKey;
@@ -121,7 +124,7 @@ final class LedgerWorld implements Directory, CreditLog {
         after(commitUs, () -> {
             byte[] result = faulty() ? null : accounts.apply(ByteBuffer.wrap(entry));
             if (result != null) {
-                onCommit.accept(entry);
+                onCommit.accept(entry, result);
             }
             if (result == null || faulty()) {
                 completion.onFailed();
