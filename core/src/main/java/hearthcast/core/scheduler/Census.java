@@ -24,6 +24,9 @@ final class Census {
 
     private static final int ASKS = 1_000;
 
+    /** Their share of the asks counts for this long after the last, however few asks follow. It outlasts a night, when they may all be off. */
+    private static final long OLD_ASK_US = 86_400_000_000L;
+
     /** One such home holds up parity for this long, since it could not play such a title at all. Viewing has a weekly round. */
     private static final long OLD_HOME_US = 7 * 86_400_000_000L;
 
@@ -52,6 +55,7 @@ final class Census {
     private double load;
     private double oldAskShare;
     private int asks;
+    private long oldAskUs = Times.LONG_AGO;
     private long oldHomeUs = Times.LONG_AGO;
     private int cursor;
     private int settledBoxes;
@@ -97,6 +101,7 @@ final class Census {
     void onAsk(Question ask) {
         asks = Math.min(asks + 1, ASKS);
         oldAskShare += ((ask.takesSlivers ? 0 : 1) - oldAskShare) / asks;
+        oldAskUs = ask.takesSlivers ? oldAskUs : ask.nowUs;
         oldHomeUs = ask.takesSlivers ? oldHomeUs : ask.nowUs;
     }
 
@@ -130,6 +135,7 @@ final class Census {
 
     void onTick(long atUs) {
         nowUs = atUs;
+        oldAskShare = nowUs - oldAskUs < OLD_ASK_US ? oldAskShare : 0;
         for (int left = Math.clamp(roster.size() / TICKS, 256, MOST_PER_TICK);
                 left > 0 && cursor < roster.size();
                 left--) {
