@@ -118,7 +118,7 @@ final class OpenTitles {
         }
         while (isPromised(title, contents, request)) {
             Title newest = fetcher.findTitle(title.name());
-            if (newest != null && newest.id() > title.id()) {
+            if (newest != null && newest.id() != title.id()) {
                 return isReplaced(title) ? new Found.Nothing("this programme was replaced") : find(newest, request);
             }
             if (request.patience().remaining().compareTo(PROMISE_PAUSE.multipliedBy(2)) < 0) {
@@ -393,13 +393,14 @@ final class OpenTitles {
         Title named = fetcher.findTitle(title.name());
         Title newest = named == null || isIn(named, programme) ? named : lastOf(title.name(), programme);
         return newest != null
-                        && newest.id() > title.id()
+                        && newest.id() != title.id()
                         && !title.nonce().isNone()
                         && !newest.nonce().isNone()
                 ? newest
                 : null;
     }
 
+    /** Ids do not tell which edition is the later, since they may fall where two lines of control's restores have been merged. */
     private boolean isReplaced(Title title) {
         Title newest = fetcher.findTitle(title.name());
         return newest != null && newest.id() != title.id() && !isIn(newest, Long.toString(title.programme()));

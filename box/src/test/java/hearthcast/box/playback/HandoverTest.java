@@ -125,6 +125,22 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    void itDoesSoThoughALaterEditionHasALowerId() throws Exception {
+        cluster.nextTitle.set(10);
+        onAir(encoder, "top.mpd", 3);
+        cluster.list(current().withNonce(new Nonce(1, 1)));
+        running.clear();
+        cluster.nextTitle.set(0);
+        publisher(encoder, "top.mpd", false);
+        encode(3, HIGH, LOW);
+        cluster.list(current().withNonce(new Nonce(1, 2)));
+
+        assertThat(current().id()).isZero();
+        assertThat(cluster.text("tv/hearthcast-live/0/2/6.m4s?hearthcast-edition=10"))
+                .isEqualTo("a 900 3");
+    }
+
+    @Test
     void aSegmentAfterALeapKeepsTheIvThatItsNumberImplied() throws Exception {
         onAir(encoder, "top.m3u8", 6);
         running.clear();

@@ -129,7 +129,7 @@ public final class MemoryCluster
     public volatile boolean isCatalogUnsure;
     public final AtomicInteger unansweredLookUps = new AtomicInteger();
 
-    private final AtomicInteger nextTitle = new AtomicInteger();
+    public final AtomicInteger nextTitle = new AtomicInteger();
     private volatile Gateway gateway = startGateway();
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
