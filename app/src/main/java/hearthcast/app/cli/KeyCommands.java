@@ -80,7 +80,18 @@ public final class KeyCommands {
         /** Call once every scheduler has the revocation, and so gives no more grants that a restart could forget. */
         private boolean outwaitForgottenGrants(ClusterDir cluster, ControlClient control)
                 throws IOException, InterruptedException {
-            List<Server> schedulers = control.listing().settings().spec().servers().stream()
+            Listing listing = control.listing();
+            List<String> leaving = listing.settings().leavingSchedulers();
+            if (!leaving.isEmpty()) {
+                warn("the change is stored, but the scheduler that was at " + String.join(", ", leaving)
+                        + " may still give grants; once it has stopped there, run `apply --stopped`, and then this again");
+                return false;
+            }
+            // One may have been struck off just now, and the others count from when they hear of that.
+            if (confirm(control, listing.version()) != DONE) {
+                return false;
+            }
+            List<Server> schedulers = listing.settings().spec().servers().stream()
                     .filter(server -> server.role() == Role.SCHEDULER)
                     .toList();
             Map<Server, Duration> left = new LinkedHashMap<>();
@@ -98,8 +109,8 @@ public final class KeyCommands {
             left.values().removeIf(Duration::isZero);
             if (!left.isEmpty()) {
                 Duration longest = Collections.max(left.values());
-                warn("the change is stored; waiting " + longest.toSeconds() + " s for grants to run out that "
-                        + names(List.copyOf(left.keySet())) + " may have given before a restart");
+                warn("the change is stored; waiting " + longest.toSeconds() + " s for grants to run out from before a restart or a removal of a scheduler, as told by "
+                        + names(List.copyOf(left.keySet())));
                 Thread.sleep(longest);
             }
             return true;

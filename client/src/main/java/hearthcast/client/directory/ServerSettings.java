@@ -99,13 +99,20 @@ public record ServerSettings(
         return unconfirmed(_ -> true).toList();
     }
 
+    /** The addresses of the schedulers that were removed or moved, and may still be at work there. */
+    public List<String> leavingSchedulers() {
+        return cap.leavers().keySet().stream()
+                .filter(address -> !address.equals(UNKNOWN_ORIGIN))
+                .toList();
+    }
+
     /** For people: what is held for servers that are not listed. */
     public List<String> leaverNotes() {
         return cap.leavers().entrySet().stream()
                 .map(left -> Mbps.format(left.getValue().held()) + " Mbps is held for "
                         + (left.getKey().equals(UNKNOWN_ORIGIN)
                                 ? "any origin that was added after the backup, until most schedulers and ledger replicas"
-                                        + " answer; if none runs that cluster.toml lacks"
+                                        + " answer with the disks that they had; if none runs that cluster.toml lacks"
                                 : "the scheduler that was at " + left.getKey() + "; once it has stopped there")
                         + ", run `apply --stopped`")
                 .toList();

@@ -1,5 +1,7 @@
 package hearthcast.server.scheduler;
 
+import java.util.Set;
+import java.util.HashSet;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.directory.Listing;
 import hearthcast.protocol.wire.Sizes;
@@ -8,8 +10,8 @@ import java.time.Instant;
 import java.util.function.LongSupplier;
 
 /**
- * The grants that a scheduler may have given before it started. Shards keep grants only in memory, so nothing can end those before
- * their time, and {@code revoke} waits them out.
+ * The grants that a scheduler may have given before it started, and those of schedulers that have left. Shards keep grants only in
+ * memory, so nothing can end those before their time, and {@code revoke} waits them out.
  */
 public final class ForgottenGrants {
     /** A gauge. */
@@ -19,6 +21,7 @@ public final class ForgottenGrants {
 
     private final LongSupplier clockNs;
     private volatile long untilNs;
+    private Set<String> givers = Set.of();
 
     ForgottenGrants(LongSupplier clockNs) {
         this.clockNs = clockNs;
@@ -33,12 +36,29 @@ public final class ForgottenGrants {
         return Duration.ofSeconds(Math.clamp((long) Math.ceil(leftS), 0, LIFE.toSeconds()));
     }
 
-    /** With control's directory, before the first shard starts. A cluster that has never had a title has given no grant. */
-    void onStart(Listing current) {
-        if (current.pagesByNumber().keySet().stream().allMatch(number -> number < 0)
-                && current.settings().gaps().isEmpty()) {
+    /** With control's directory, before the first shard starts. */
+    synchronized void onStart(Listing current) {
+        if (hasNeverHadATitle(current)) {
             untilNs = clockNs.getAsLong();
         }
+    }
+
+    /** With every directory. A scheduler that was removed counts until it has confirmed that, or the operator says that it is off. */
+    synchronized void follow(Listing current) {
+        Set<String> now = new HashSet<>(current.settings().leavingSchedulers());
+        current.settings().spec().regions().stream()
+                .flatMap(region -> region.schedulers().stream())
+                .forEach(scheduler -> now.add(scheduler.hostAndPort()));
+        if (!now.containsAll(givers) && !hasNeverHadATitle(current)) {
+            untilNs = clockNs.getAsLong() + LIFE.toNanos();
+        }
+        givers = now;
+    }
+
+    /** No grant has then been given. */
+    private static boolean hasNeverHadATitle(Listing current) {
+        return current.pagesByNumber().keySet().stream().allMatch(number -> number < 0)
+                && current.settings().gaps().isEmpty();
     }
 
     double secondsLeft() {

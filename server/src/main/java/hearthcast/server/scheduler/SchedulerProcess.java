@@ -56,7 +56,7 @@ public final class SchedulerProcess implements AutoCloseable {
         admin.metrics()
                 .gauge(
                         ForgottenGrants.SECONDS_LEFT,
-                        "Until grants from before its start have run out.",
+                        "Until grants from before its start, or of a scheduler that has left, have run out.",
                         forgotten::secondsLeft);
         DirectorySync directory =
                 resources.add(DirectorySync.start(cluster, me, dataDir, admin, wiring::beforeDirectoryEgress));
@@ -64,6 +64,8 @@ public final class SchedulerProcess implements AutoCloseable {
         if (directory.hearsControl()) {
             forgotten.onStart(directory.listing());
         }
+        directory.onChange(() -> forgotten.follow(directory.listing()));
+        forgotten.follow(directory.listing());
         playedFromCaches = directory::playedFromCaches;
         int region = cluster.spec().regionIndex(me.region());
         IspSeries isps = new IspSeries(admin.metrics());

@@ -1,5 +1,9 @@
 package hearthcast.server.scheduler;
 
+import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.admin.ServerStatus;
@@ -58,13 +62,40 @@ class ForgottenGrantsTest {
         assertThat(ForgottenGrants.leftAt(old, Instant.ofEpochSecond(2_000))).isZero();
     }
 
+    @Test
+    void thoseOfASchedulerThatWasRemovedLastFromWhenItIsKnownToHaveStopped() throws Exception {
+        Map<Integer, CatalogPage> pages = Map.of(0, new CatalogPage(Map.of(), Map.of(), Set.of(0)));
+        ClusterSpec two = settings.spec();
+        RegionSpec region = two.regions().getFirst();
+        Server gone = region.schedulers().getLast();
+        String file = ClusterFile.write(two);
+        ClusterSpec one = ClusterFile.parse("cluster.toml", file.substring(0, file.lastIndexOf("[[region.scheduler]]")));
+        CapSplit leaving = CapSplit.NONE.withDirectory(1_000_000, two, 1).claim(0, "a", 1).change(1_000_000, one, 2);
+        grants.follow(signed(settings, pages));
+        nowNs.addAndGet(Duration.ofHours(1).toNanos());
+
+        grants.follow(signed(settings.with(one).with(leaving), pages));
+        assertThat(settings.with(leaving).leavingSchedulers()).containsExactly(gone.hostAndPort());
+        nowNs.addAndGet(Duration.ofHours(1).toNanos());
+        grants.follow(signed(settings.with(one).with(leaving.hasLeft(gone.hostAndPort(), 2, 3)), pages));
+        assertThat(left()).isEqualTo(Duration.ofSeconds(103));
+
+        nowNs.addAndGet(Duration.ofSeconds(103).toNanos());
+        grants.follow(signed(settings, pages));
+        assertThat(left()).isZero();
+    }
+
     private void start(ServerSettings with, Map<Integer, CatalogPage> pages) throws Exception {
-        grants.onStart(Listing.sign(
+        grants.onStart(signed(with, pages));
+    }
+
+    private static Listing signed(ServerSettings with, Map<Integer, CatalogPage> pages) throws Exception {
+        return Listing.sign(
                 3,
                 with,
                 pages,
                 KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPrivate(),
-                null));
+                null);
     }
 
     private Duration left() {
