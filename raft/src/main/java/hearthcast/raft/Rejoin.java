@@ -72,9 +72,7 @@ final class Rejoin {
         if (!hasGroupRun
                 && floor().isEmpty()
                 && Stream.concat(Stream.of(own), answers.values().stream()).anyMatch(Standing::showsUse)) {
-            hasGroupRun = true;
-            own = judged(own);
-            lowest.clear();
+            onGroupHasRun();
         }
         latest = answers.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, answer -> judged(answer.getValue())));
@@ -88,6 +86,13 @@ final class Rejoin {
                 lower(peer, standing.last());
             }
         });
+    }
+
+    /** Only before there is a floor. */
+    void onGroupHasRun() {
+        hasGroupRun = true;
+        own = judged(own);
+        lowest.clear();
     }
 
     private Standing judged(Standing standing) {

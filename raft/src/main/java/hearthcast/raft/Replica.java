@@ -88,12 +88,17 @@ public final class Replica implements AutoCloseable {
 
     /** Binds the port and returns. The replica joins its group in the background, once both others have answered. */
     public static Replica start(ReplicaConfig config, StateMachine machine) {
+        return start(config, machine, () -> Repute.NEW);
+    }
+
+    /** The same, but a folder that is as it was founded waits for the group's repute, and counts as lost if the group has run. */
+    public static Replica start(ReplicaConfig config, StateMachine machine, Supplier<Repute> repute) {
         DataDir dir = new DataDir(config.dir(), config.group(), config.index());
         try {
             dir.checkOwnedBy(config.cluster());
             return Resources.opening(resources -> {
                 resources.add(FolderLock.take(config.dir()));
-                Supervisor supervisor = new Supervisor(config, machine, dir);
+                Supervisor supervisor = new Supervisor(config, machine, dir, repute);
                 resources.add(new PeerServer(config, supervisor));
                 supervisor.start();
                 return new Replica(supervisor, resources);

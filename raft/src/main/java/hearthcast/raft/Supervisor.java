@@ -1,5 +1,6 @@
 package hearthcast.raft;
 
+import java.util.function.Supplier;
 import hearthcast.common.process.Health;
 import hearthcast.common.process.Health.State;
 import hearthcast.raft.Provenance.Founding;
@@ -32,6 +33,7 @@ final class Supervisor {
 
     private final ReplicaConfig config;
     private final StateMachine machine;
+    private final Supplier<Repute> repute;
     private final OtherReplicas peers;
     private final DataDir dir;
     private final Provenance provenance;
@@ -56,7 +58,8 @@ final class Supervisor {
     private Head snapshot = Head.NONE;
     private @Nullable Promised promised;
 
-    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir) {
+    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir, Supplier<Repute> repute) {
+        this.repute = repute;
         this.config = config;
         this.machine = machine;
         peers = new OtherReplicas(config, Head.NONE.lineage());
@@ -186,6 +189,13 @@ final class Supervisor {
     private void takePart() throws IOException, InterruptedException {
         Standing own = inspect();
         Rejoin rejoin = new Rejoin(peers.indexes(), own);
+        while (own.isUnused() && repute.get() == Repute.UNKNOWN) {
+            trouble = "it is as it was founded, and waits to hear from other servers whether its group has run";
+            pause(TICK);
+        }
+        if (own.isUnused() && repute.get() == Repute.HAS_RUN) {
+            rejoin.onGroupHasRun();
+        }
         if (promised != null) {
             rejoin.remember(promised);
         }

@@ -1,5 +1,6 @@
 package hearthcast.app.cli;
 
+import hearthcast.common.io.DurableFiles;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -41,6 +42,7 @@ final class FoundCommand implements Callable<Integer> {
         if (!Replicas.createAdded(cluster, replica, data)) {
             throw new BadInput(data + " holds a replica's data already");
         }
+        DurableFiles.write(Replicas.wordOfFounding(data), new byte[0]);
         command.commandLine().getOut().println("Founded " + replica.name() + " in " + data + ".");
         return 0;
     }

@@ -1,5 +1,6 @@
 package hearthcast.daemon.admin;
 
+import java.util.function.UnaryOperator;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -68,6 +69,7 @@ public final class Listener implements AutoCloseable {
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Map<Refusal, LongAdder> refusals = new EnumMap<>(Refusal.class);
     private volatile boolean starting;
+    private volatile UnaryOperator<AdminReply> errorLimiter = UnaryOperator.identity();
 
     private Listener(HttpServer server, InetSocketAddress address, @Nullable Tls tls, AdminToken.Hashes operator) {
         this.server = server;
@@ -127,6 +129,11 @@ public final class Listener implements AutoCloseable {
 
     void route(String method, String path, Access access, int maxBodyBytes, Gate gate, Handler handler) {
         routes.put(method + " " + path, new Route(access, maxBodyBytes, gate, handler));
+    }
+
+    /** Passes every error that the listener makes itself, as for an unknown route or a handler's exception, through this. It may block. */
+    public void limitErrors(UnaryOperator<AdminReply> limiter) {
+        errorLimiter = limiter;
     }
 
     /** Until this, a route that is missing may yet be added, so its caller is told to try again. */
@@ -191,7 +198,7 @@ public final class Listener implements AutoCloseable {
         if (route == null) {
             return complete
                     ? refuse(Refusal.NO_ROUTE, 404, "this server has no such route")
-                    : AdminReply.error(503, "this server is still starting");
+                    : error(503, "this server is still starting");
         }
         if (!isAllowed(exchange, route.access)) {
             discard(exchange.getRequestBody(), route.maxBodyBytes);
@@ -215,13 +222,13 @@ public final class Listener implements AutoCloseable {
         } catch (BadInput e) {
             return refuse(Refusal.BAD_REQUEST, 400, String.valueOf(e.getMessage()));
         } catch (IOException e) {
-            return AdminReply.error(503, String.valueOf(e.getMessage()));
+            return error(503, String.valueOf(e.getMessage()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            return AdminReply.error(503, "the server is stopping");
+            return error(503, "the server is stopping");
         } catch (RuntimeException e) {
             LOG.error("{} failed", exchange.getRequestURI().getRawPath(), e);
-            return AdminReply.error(500, "internal error; see the server's log");
+            return error(500, "internal error; see the server's log");
         }
     }
 
@@ -269,6 +276,10 @@ public final class Listener implements AutoCloseable {
 
     private AdminReply refuse(Refusal refusal, int status, String message) {
         refusals.computeIfAbsent(refusal, _ -> new LongAdder()).increment();
-        return AdminReply.error(status, message);
+        return error(status, message);
+    }
+
+    private AdminReply error(int status, String message) {
+        return errorLimiter.apply(AdminReply.error(status, message));
     }
 }

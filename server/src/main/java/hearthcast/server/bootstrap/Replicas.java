@@ -44,6 +44,11 @@ public final class Replicas {
         return dataDir.resolve("replica");
     }
 
+    /** A file that stands for the operator's word that the group begins anew, whatever the directory says of it. */
+    public static Path wordOfFounding(Path dataDir) {
+        return dataDir.resolve("founded");
+    }
+
     /** Only for a group that has never run. */
     public static void create(UUID cluster, Server server, Path dataDir) {
         createIn(dir(dataDir), cluster, server);

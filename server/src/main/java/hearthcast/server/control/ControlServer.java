@@ -115,11 +115,12 @@ public final class ControlServer implements AutoCloseable {
                 "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
         gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
         homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::beforeHandshake));
+        supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
+        supply.limitErrors(homes);
         Replica started =
                 resources.add(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), state));
         replica = started;
         log = new ControlLog(started, state);
-        supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
         lookups = new Lookups(log);
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
@@ -205,7 +206,8 @@ public final class ControlServer implements AutoCloseable {
             ControlState.View now = state.view();
             return now == null || state.isps().lacking(now.settings().isps()).isEmpty()
                     ? null
-                    : "the table of ISPs is newer than the backup, and no scheduler has it; run `hearthcast isps load`";
+                    : "the table of ISPs is newer than the backup, and no scheduler has it; run `hearthcast isps load`, or"
+                            + " `hearthcast isps clear` to let schedulers start without one";
         });
         supply.serveHomes(homes);
         supply.reportTo(admin.metrics());
@@ -407,6 +409,7 @@ public final class ControlServer implements AutoCloseable {
         }
         List<Rotation> rotations = cluster.trust().now().rotations();
         long newestAtServers = supply.takeNewestAtCallers();
+        restores.onCall(newestAtServers);
         if (log.hasLostEntries() && (view != null || restored != null)) {
             log.commit(
                     ControlEntry.REPEATABLE,

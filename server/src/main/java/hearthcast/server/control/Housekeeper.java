@@ -1,5 +1,9 @@
 package hearthcast.server.control;
 
+import hearthcast.server.directory.LedgerMark;
+import hearthcast.server.control.Command.MergeMarks.NamedMark;
+import hearthcast.client.directory.Mark;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. It also notes the end of live titles. */
+/** While its replica leads, asks the servers which titles are in use, and purges the {@link Leftovers}. It also notes the end of live titles, and each ledger group's first credit. */
 final class Housekeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
@@ -28,6 +32,10 @@ final class Housekeeper implements AutoCloseable {
     private static final int TURNS = 4;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** Short, so that a silent replica does not hold up the other chores. */
+    private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
+
     private static final int MOST_PER_COMMAND = 10_000;
 
     private final AdminClient client;
@@ -56,6 +64,7 @@ final class Housekeeper implements AutoCloseable {
                 Listing now = listing.get();
                 if (now != null && log.replica().isLeader()) {
                     noteEnds(now);
+                    noteLedgers(now);
                     if (turn % TURNS == 0) {
                         look(now, leftovers);
                     }
@@ -92,6 +101,24 @@ final class Housekeeper implements AutoCloseable {
         for (int edition : running.stream().filter(ended::contains).toList()) {
             log.commit(ControlEntry.REPEATABLE, new Command.EndStored(edition));
         }
+    }
+
+    private void noteLedgers(Listing now) throws IOException, InterruptedException {
+        List<Server> unmarked = now.settings().spec().ledgers().stream()
+                .filter(replica -> now.settings().hasStamps() && !LedgerMark.isIn(now, groupOf(replica)))
+                .toList();
+        List<NamedMark> marks = ServerSurvey.of(client, unmarked, LEDGER_TIMEOUT).answers().entrySet().stream()
+                .filter(answer -> answer.getValue().sum("ledger_accounts") > 0)
+                .map(answer -> new NamedMark(LedgerMark.of(groupOf(answer.getKey())), new Mark(1)))
+                .distinct()
+                .toList();
+        if (!marks.isEmpty()) {
+            log.commitStamped(new Command.MergeMarks(marks));
+        }
+    }
+
+    private static int groupOf(Server ledger) {
+        return ledger.index() / ClusterSpec.REPLICAS;
     }
 
     private void look(Listing now, Leftovers leftovers) throws IOException, InterruptedException {

@@ -65,6 +65,10 @@ final class RestoreMerge implements AutoCloseable {
     private volatile @Nullable String silence;
     private volatile @Nullable String upgrade;
     private ClusterSpec configured;
+
+    /** Since the loss, or the last look for unheard servers. */
+    private long newestAtCallers;
+
     private long askedReplicasAtNs = System.nanoTime() - ASK_REPLICAS_EVERY.toNanos();
     private long askedUnheardAtNs = System.nanoTime();
 
@@ -80,6 +84,11 @@ final class RestoreMerge implements AutoCloseable {
     /** Any thread may pass that word on, or take it back. */
     void waive(@Nullable Word given) {
         word = given;
+    }
+
+    /** Some server, listed or not, has called with this version. */
+    void onCall(long version) {
+        newestAtCallers = Math.max(newestAtCallers, version);
     }
 
     /** Which servers it is waiting for after a loss, why, and the way on. Null before it has asked. For any thread. */
@@ -155,11 +164,18 @@ final class RestoreMerge implements AutoCloseable {
             List<Server> silent = servers(settings).stream()
                     .filter(server -> !survey.answers().containsKey(server))
                     .toList();
+            ServerSettings resumed = given == null
+                    ? settings.resumedWithout(unheard, version)
+                    : under(given, settings, silent, unheard, version);
+            List<Server> ignorant = servers(settings).stream()
+                    .filter(server -> witnesses.stream().noneMatch(server::isSameAs))
+                    .toList();
+            long explained = Math.max(heard, newestAtHomes(survey.answers()));
             log.commitStamped(new Command.Resume(
                     heard,
-                    given == null
-                            ? settings.resumedWithout(unheard, version)
-                            : under(given, settings, silent, unheard, version),
+                    (given == null || !given.hasNoOtherOrigin) && mayHideAnOrigin(settings, ignorant, silent, explained)
+                            ? resumed.leavingRoomForUnknown(ignorant, version)
+                            : resumed,
                     version,
                     skips.nextTitle(),
                     skips.nextSerial(settings),
@@ -181,6 +197,42 @@ final class RestoreMerge implements AutoCloseable {
                 .leavingRoomFor(silent, version)
                 .resumedWithout(unheard, version);
         return word.hasNoOtherOrigin ? next : next.leavingRoomForUnknown(silent, version);
+    }
+
+    /**
+     * Whether an origin that control does not know of may be sending. Most witnesses knew of it, and so did some listed origin, unless
+     * its share came only from a higher cap. It also needs passes from a scheduler that knows of it, so where all of those have
+     * answered, only a call from a server that nobody lists is worth stopping every origin for.
+     *
+     * @param ignorant the servers that are silent, or have lost what they knew
+     * @param explained the highest version that a listed server could have called with
+     */
+    private boolean mayHideAnOrigin(
+            ServerSettings settings, List<Server> ignorant, List<Server> silent, long explained) {
+        return settings.areMostWitnessesAmong(ignorant)
+                && settings.spec().origins().stream().anyMatch(ignorant::contains)
+                && (newestAtCallers > explained || silent.stream().anyMatch(server -> server.role() == Role.SCHEDULER));
+    }
+
+    private boolean isEveryOriginKnown(View view) {
+        List<Server> unheard = log.state().losses().unheard();
+        List<Server> ignorant = new ArrayList<>(view.settings().spec().servers());
+        // One of 0.6.0 does not say since when it knows.
+        ignorant.removeAll(those(
+                ignorant.stream().filter(server -> !mayBeAmong(server, unheard)).toList(),
+                survey(view),
+                status -> !status.has(DirectorySync.FIRST_VERSION)
+                        || (status.sum(DirectorySync.FIRST_VERSION) > 0
+                                && status.sum(DirectorySync.FIRST_VERSION) < (double) resumedIn(view))));
+        return !view.settings().areMostWitnessesAmong(unheard)
+                && !mayHideAnOrigin(view.settings(), ignorant, unheard, view.version());
+    }
+
+    private static long resumedIn(View view) {
+        return view.settings().gaps().stream()
+                .mapToLong(ControlRestore::resumedIn)
+                .max()
+                .orElse(0);
     }
 
     /** Fetches each version once, however long a silent server is waited for. */
@@ -264,10 +316,11 @@ final class RestoreMerge implements AutoCloseable {
             if (!ServerSurvey.of(client, stillUnheard(view), TIMEOUT).answers().isEmpty()) {
                 afterSetback(view);
             }
-        }
-        if (view.settings().cap().leavers().containsKey(ServerSettings.UNKNOWN_ORIGIN)
-                && !view.settings().areMostWitnessesAmong(log.state().losses().unheard())) {
-            log.commit(ControlEntry.REPEATABLE, SettingsRules.NO_UNKNOWN_ORIGIN);
+            if (view.settings().cap().leavers().containsKey(ServerSettings.UNKNOWN_ORIGIN)
+                    && isEveryOriginKnown(view)) {
+                log.commit(ControlEntry.REPEATABLE, SettingsRules.NO_UNKNOWN_ORIGIN);
+            }
+            newestAtCallers = 0;
         }
     }
 
@@ -277,10 +330,7 @@ final class RestoreMerge implements AutoCloseable {
         if (were.isEmpty()) {
             return were;
         }
-        long resumedIn = view.settings().gaps().stream()
-                .mapToLong(ControlRestore::resumedIn)
-                .max()
-                .orElse(0);
+        long resumedIn = resumedIn(view);
         // The restored directory may be from before a server was added, so only the operator can leave one out.
         List<Server> kept = Setting.SERVERS.stampIn(view.settings()) > Math.max(0, Eras.of(view.settings()))
                 ? view.settings().spec().servers()
@@ -356,13 +406,17 @@ final class RestoreMerge implements AutoCloseable {
                 return;
             }
         }
-        long atHomes = answers.values().stream()
-                .mapToLong(status -> (long) status.sum(DirectorySync.VERSION_AT_HOMES))
-                .max()
-                .orElse(0);
+        long atHomes = newestAtHomes(answers);
         if (atHomes > view.version()) {
             log.commit(ControlEntry.REPEATABLE, new Command.CatchUp(atHomes, Revocations.leftOutOf(view.settings())));
         }
+    }
+
+    private static long newestAtHomes(Map<Server, ServerStatus> answers) {
+        return answers.values().stream()
+                .mapToLong(status -> (long) status.sum(DirectorySync.VERSION_AT_HOMES))
+                .max()
+                .orElse(0);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import hearthcast.daemon.admin.Handler;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.TrustStore;
@@ -149,7 +150,8 @@ public final class DirectorySupply {
     public synchronized void serveHomes(Listener listener) {
         servesHomes = true;
         stockForHomes();
-        listener.route("POST", DirectoryOffer.LATER, Access.ANYONE, Listener.DEFAULT_MAX_BODY_BYTES, request -> {
+        limitErrors(listener);
+        serveReports(listener, DirectoryOffer.LATER, Listener.DEFAULT_MAX_BODY_BYTES, request -> {
             long version = Head.versionOf(request.body(), trust.now());
             newestAtHomes.accumulateAndGet(Math.min(version, MAX_SHOWN_VERSION), Math::max);
             return AdminReply.empty();
@@ -170,6 +172,21 @@ public final class DirectorySupply {
                 Access.ANYONE,
                 0,
                 request -> outlet.pace(Lane.POLL_AGAIN, () -> isRevoked(request)));
+    }
+
+    /** Part of {@link #serveHomes}, for a port that is open for a while before that. */
+    public void limitErrors(Listener listener) {
+        listener.limitErrors(error -> outlet.pace(Lane.REFUSAL, () -> error));
+    }
+
+    /** A route on which homes tell something. The handler runs only once its reply is sure of room. */
+    void serveReports(Listener listener, String path, int maxBodyBytes, Handler handler) {
+        listener.route("POST", path, Access.ANYONE, maxBodyBytes, outlet.paceBefore(handler));
+    }
+
+    /** Whether replies to homes wait for room, so that one should leave out what it can. */
+    boolean isBusy() {
+        return outlet.isBusy();
     }
 
     /** The one listener is shown each home's poll. */

@@ -1,5 +1,7 @@
 package hearthcast.server.directory;
 
+import hearthcast.raft.Repute;
+import java.util.concurrent.atomic.AtomicLong;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -84,6 +86,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     /** A gauge: the server started without a directory and has not heard control, so it knows only what others do. */
     public static final String SECOND_HAND = "directory_second_hand";
 
+    /** A gauge: the first version that this process had from its own disk or from control, or 0. It knows of no earlier change by itself. */
+    public static final String FIRST_VERSION = "directory_first_version";
+
     /** A gauge: the server has not heard control since its start, so its disk may be of any age. */
     public static final String UNCONFIRMED = "directory_unconfirmed";
 
@@ -105,6 +110,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final HeldIsps isps;
     private final Witnesses witnesses;
     private final boolean startedEmpty;
+    private final AtomicLong firstVersion = new AtomicLong();
     private volatile boolean heardControl;
     private final AtomicInteger fewestGroupsAtControl = new AtomicInteger(Integer.MAX_VALUE);
     private final Set<Server> silentPeers = ConcurrentHashMap.newKeySet();
@@ -141,6 +147,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         this.homes = homes;
         this.witnesses = new Witnesses(client, threads);
         this.startedEmpty = current() == null;
+        firstVersion.set(startedEmpty ? 0 : listing().version());
     }
 
     /**
@@ -190,6 +197,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         awaitFirst(listed, "a directory that lists ledger group " + group + " (a new one needs `hearthcast apply`)");
         return fewestGroupsAtControl.get() <= group
                 && Replicas.knowsEveryGroup(listing().settings());
+    }
+
+    public Repute reputeOfLedger(int group) {
+        Listing now = current();
+        return now == null ? Repute.UNKNOWN : LedgerMark.isIn(now, group) ? Repute.HAS_RUN : Repute.NEW;
     }
 
     /**
@@ -266,6 +278,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         if (share != null && isUnseated(now)) {
             return "its share of the cap belongs to another host that ran as " + me.name()
                     + "; make sure that it has stopped there, and run `apply --stopped`";
+        }
+        if (share != null && now.settings().cap().leavers().containsKey(ServerSettings.UNKNOWN_ORIGIN)) {
+            return "it has no share of the cap: " + String.join("; ", now.settings().leaverNotes());
         }
         if (share != null && share.standsBack()) {
             return null;
@@ -396,6 +411,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                         SECOND_HAND,
                         "1 if it started without a directory, until it hears control.",
                         () -> startedEmpty && !heardControl ? 1 : 0);
+        admin.metrics().gauge(FIRST_VERSION, "The first version that it had from its disk or control.", () ->
+                (double) firstVersion.get());
         admin.metrics().gauge(UNCONFIRMED, "1 until it first hears control.", () -> heardControl ? 0 : 1);
         admin.metrics().gauge(VERSION_AT_HOMES, "A later version that a home has shown, or 0.", () ->
                 (double) supply.newestAtHomes());
@@ -427,7 +444,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         played.reportUnconfirmedTo(admin.metrics());
         ViewingDesk viewing = ViewingDesk.serve(admin, this::listing, this::isps, () -> Loop.nowUs() / 1_000);
         PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
-        listener.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
+        supply.serveReports(listener, Played.ROUTE, Played.MAX_REPORT_BYTES, request -> {
             Played.Report report = request.json(Played.Report.class);
             for (int id : played.collect(report, request.body(), request.number("seal"), get())) {
                 if (id >= 0 && listing().isReplaced(id)) {
@@ -440,7 +457,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                 report.viewing().stream().limit(1).forEach(sample -> viewing.hear(report.home(), address, sample));
             }
             Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
-            return tally == null ? AdminReply.empty() : AdminReply.json(tally);
+            return tally == null || supply.isBusy() ? AdminReply.empty() : AdminReply.json(tally);
         });
     }
 
@@ -476,6 +493,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             Thread.sleep(RETRY_AFTER);
         } else {
             fewestGroupsAtControl.accumulateAndGet(spec().ledgerGroups(), Math::min);
+            firstVersion.compareAndSet(0, listing().version());
             heardControl = true;
             answeringControls.add(index);
             markCurrent();

@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import hearthcast.daemon.admin.Handler;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.daemon.admin.AdminReply;
@@ -23,7 +24,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a server sends homes of the directory within its share of the cap, in every second. Replies wait in lanes that
+ * Keeps what a server answers homes over HTTP, but for enrolment, within its share of the cap, in every second. Replies wait in lanes that
  * each get a part of the share, so that no kind of request starves another. One that would wait too long is refused:
  * what is sent then arrives before its caller gives up, however many ask. Thread-safe.
  */
@@ -63,6 +64,8 @@ final class Outlet {
         PAGE_AGAIN,
         /** A new home, which must not wait behind those that can play while they catch up. */
         FIRST,
+        /** The answer to what a home has told. */
+        REPORT,
         REFUSAL
     }
 
@@ -137,18 +140,44 @@ final class Outlet {
                 throw overdue(lane);
             }
             AdminReply reply = answer.make();
-            ByteArrayOutputStream whole = new ByteArrayOutputStream();
-            reply.body().writeTo(whole);
-            byte[] body = whole.toByteArray();
+            byte[] body = bytesOf(reply);
             long number = admitted.getAndIncrement();
-            int paid = pay(lane, number, body.length, true);
-            return new AdminReply(
-                    reply.status(), reply.contentType(), body.length, out -> write(lane, number, body, paid, out));
+            return paced(reply, lane, number, body, pay(lane, number, body.length, true));
         } catch (IOException e) {
-            return lane == Lane.REFUSAL
-                    ? AdminReply.HANG_UP
-                    : pace(Lane.REFUSAL, () -> AdminReply.error(503, String.valueOf(e.getMessage())));
+            return lane == Lane.REFUSAL ? AdminReply.HANG_UP : refuse(e);
         }
+    }
+
+    /** For a handler that acts on what it is told. The reply's place is paid for first, so a caller that is refused has had no effect. */
+    Handler paceBefore(Handler handler) {
+        return request -> {
+            long number = admitted.getAndIncrement();
+            try {
+                if (isFull(Lane.REPORT)) {
+                    throw overdue(Lane.REPORT);
+                }
+                var _ = pay(Lane.REPORT, number, 0, true);
+            } catch (IOException e) {
+                return refuse(e);
+            }
+            AdminReply reply = handler.handle(request);
+            return paced(reply, Lane.REPORT, number, bytesOf(reply), 0);
+        };
+    }
+
+    private AdminReply refuse(IOException why) {
+        return pace(Lane.REFUSAL, () -> AdminReply.error(503, String.valueOf(why.getMessage())));
+    }
+
+    private static byte[] bytesOf(AdminReply reply) throws IOException {
+        ByteArrayOutputStream whole = new ByteArrayOutputStream();
+        reply.body().writeTo(whole);
+        return whole.toByteArray();
+    }
+
+    private AdminReply paced(AdminReply reply, Lane lane, long number, byte[] body, int paid) {
+        return new AdminReply(
+                reply.status(), reply.contentType(), body.length, out -> write(lane, number, body, paid, out));
     }
 
     private IOException overdue(Lane lane) {
@@ -168,6 +197,16 @@ final class Outlet {
 
     private static long longestWaitNs(Lane lane) {
         return (lane == Lane.REFUSAL ? LONGEST_REFUSAL_WAIT : LONGEST_WAIT).toNanos();
+    }
+
+    /** Whether any reply waits for room. */
+    boolean isBusy() {
+        lock.lock();
+        try {
+            return next() != null;
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** A forecast, which spares most of those who will be refused the wait. */

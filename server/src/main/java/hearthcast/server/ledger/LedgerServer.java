@@ -1,5 +1,7 @@
 package hearthcast.server.ledger;
 
+import hearthcast.raft.Repute;
+import java.nio.file.Files;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -102,8 +104,10 @@ public final class LedgerServer implements AutoCloseable {
         }
         boolean isFounded = group == 0 || Replicas.hasData(dataDir);
         SharedAccounts accounts = new SharedAccounts(new Accounts());
-        Replica replica =
-                own(Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts));
+        Replica replica = own(Replica.start(
+                Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES),
+                accounts,
+                () -> Files.exists(Replicas.wordOfFounding(dataDir)) ? Repute.NEW : directory.reputeOfLedger(group)));
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
         admin.health(

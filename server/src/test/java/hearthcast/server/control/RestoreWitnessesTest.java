@@ -1,5 +1,7 @@
 package hearthcast.server.control;
 
+import hearthcast.server.directory.DirectorySync;
+import hearthcast.client.cluster.ClusterSpec;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,6 +68,41 @@ class RestoreWitnessesTest extends RestoreFixture {
         cluster.restoreControl(backup);
 
         assertThat(control.listing().titleNamed("film")).isNotNull();
+        assertThat(control.listing().settings().leaverNotes()).isEmpty();
+    }
+
+    @Test
+    void butTheyCannotRuleOutAnOriginThatNobodyListsWhileOneCallsControl() throws Exception {
+        ControlBackup.save(control, backup);
+        ClusterSpec was = cluster.dir().spec();
+        Server added = TestCluster.builder().origins(2).build().origins().getLast();
+        long version = control.apply(new ClusterSpec(
+                was.capBytesPerS(),
+                was.regions(),
+                List.of(was.origins().getFirst(), added),
+                was.ledgers(),
+                was.controls()));
+        DirectorySync unlisted = beginEmpty(added);
+        eventually("it has a directory that lists it", () -> unlisted.settledVersion() >= version);
+
+        restoreAmongEmptyServersBut(List.of());
+
+        assertThat(control.listing().settings().cap().shares()).allMatch(share -> share.granted() == 0);
+        unlisted.close();
+        eventually(
+                "the share is free",
+                () -> control.listing().settings().leaverNotes().isEmpty());
+    }
+
+    @Test
+    void norWhileASchedulerIsSilentThatMayGivePassesForOne() throws Exception {
+        ControlBackup.save(control, backup);
+
+        restoreAmongEmptyServersBut(
+                List.of(cluster.dir().spec().regions().getFirst().schedulers().getFirst()));
+        control.resume(STATED_CAP);
+
+        assertThat(control.listing().settings().cap().shares()).allMatch(share -> share.granted() == 0);
     }
 
     @Test

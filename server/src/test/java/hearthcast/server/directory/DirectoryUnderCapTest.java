@@ -1,5 +1,14 @@
 package hearthcast.server.directory;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import hearthcast.daemon.admin.AdminReply;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -207,6 +216,38 @@ class DirectoryUnderCapTest {
             assertThatThrownBy(() -> client.withTimeout(limit).send(part, "GET", new byte[0], 1 << 20))
                     .isInstanceOf(HttpTimeoutException.class);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/nothing, 0, 404", "/told, 11, 413", "/directory/later, 10, 503", "/told, 10, 200"})
+    void everyKindOfReplyIsPaidForAndOnlyThoseWhoAreAnsweredWereHeard(String path, int bodyBytes, int status)
+            throws Exception {
+        share = CapSplit.LEAST_OF_SCHEDULER;
+        supply.publish(signed(1, Set.of(), false));
+        LongAdder heard = new LongAdder();
+        supply.serveReports(port, "/told", 10, _ -> {
+            heard.increment();
+            return AdminReply.text("heard");
+        });
+        HttpRequest request = HttpRequest.newBuilder(uri.resolve(path))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[bodyBytes]))
+                .build();
+
+        List<Integer> statuses;
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            statuses = Stream.generate(() -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                            .handle((reply, hungUp) -> hungUp == null ? reply.statusCode() : 0))
+                    .limit(40)
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .filter(answered -> answered != 0)
+                    .toList();
+        }
+
+        assertThat(statuses).contains(status);
+        assertThat(sum(metered)).isGreaterThan(300L * statuses.size());
+        assertThat(heard.sum()).isEqualTo(Collections.frequency(statuses, 200));
     }
 
     /** Homes that poll and then ask for a page's titles, again and again, and wait 4 s for each. */

@@ -1,5 +1,8 @@
 package hearthcast.server.isp;
 
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.cluster.ClusterSpec;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +93,30 @@ class IspRolloutTest {
         cluster.control().resume(1_000_000L);
 
         assertThat(cluster.control().isps().place(LOOPBACK).isp()).isEqualTo("red");
+    }
+
+    @Test
+    void ifOnlyItsNameIsLeftControlSaysHowToGoOnWithoutIt() throws Exception {
+        Path backup = temp.resolve("backup");
+        ControlBackup.save(cluster.control(), backup);
+        long version = cluster.control().setIsps(table("blue", 1));
+        ClusterSpec spec = cluster.dir().spec();
+        Follower origin = running.add(cluster.follow(spec.origins().getFirst()));
+        eventually("it has the table's name", () -> origin.sync().settledVersion() >= version);
+        cluster.restoreControl(backup);
+        cluster.control().resume(1_000_000L);
+
+        try (AdminClient admin = AdminClient.operator(cluster.dir())) {
+            eventually(
+                    "control names both ways on",
+                    () -> admin.get(spec.controls().getFirst(), "/status", ServerStatus.class)
+                            .problems()
+                            .toString()
+                            .matches(".*isps load.*isps clear.*"));
+        }
+        cluster.control().setIsps(IspTable.NONE);
+
+        running.add(cluster.follow(spec.regions().getFirst().schedulers().getFirst()));
     }
 
     private static IspTable table(String isp, int rows) {
