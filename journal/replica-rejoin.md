@@ -149,3 +149,16 @@ It then sent the batch again with newer entries, which took as long.
 In one run with six boxes and 3 s a sync, the ledger then answered 937 receipts in 60 s, repeats included, and the boxes' backlog stayed near 310. It had risen to 583.
 A leader that commits nothing for 16 s is now unhealthy, which covers two followers that are slower still. An election on such disks should not finish, by its three syncs in a row;
 replicas without a leader are unhealthy already.
+
+## Three blank folders
+
+Within a group, three folders as `init` made them look like a new group. A ledger then began from nothing, and paid again whatever receipts boxes still held. Servers outside it can tell.
+
+| Witness | Verdict |
+|---|---|
+| Boxes | They can lie, and one could keep a new group down. |
+| That the directory has titles, or control has enrolled homes | A ledger that is first started late would be refused. |
+| **A mark in the directory, which control's leader sets once a replica has an account** | Every server keeps it, backups have it, and merges never drop it. |
+
+A blank replica now waits for a directory, without which it could serve no box anyway, and counts as lost if the mark is there. `ledger found` overrides that.
+Control looks every 5 s, once all its replicas are upgraded. Credit before that, or a directory from before the mark, is not covered.

@@ -33,7 +33,10 @@ Loans and grants are never taken back. A draft in which a confirmation cancelled
 The limiter is a sliding second and no token bucket. A bucket with a burst of a quarter needs a floor of 11 KB/s for one enrolment; with this, 2.4 KB/s does, and the least cap that can be kept is 0.2 Mbps. It was 0.09 Mbps,
 with placement left out beyond half of the cap. A cap of 0 is used to leave everything to boxes, so nothing is held back under it.
 
-**0.6.0.** Its origin answers no `Reserve`, but makes up for what a `Poll` tells it. So a shard takes its `Capacity`, which is a byte shorter, for a grant. A new origin goes on charging what a shard tells that has never reserved.
+**0.6.0.** Its origin answers no `Reserve`, but makes up for what a `Poll` tells it. So a shard takes its `Capacity`, which is a byte shorter, for a grant. A new origin goes on charging what a shard of 0.6.0 tells.
+At first it withheld that shard's floor too, which 0.6.0 never uses, and twice the last word of each silent one, up to its whole share. Now a `Poll` that is a byte short counts as a loan of the floor,
+which ends before a successor may use it, and guesses about silent shards stop at half of the share, as in 0.6.0. What heard shards tell is withheld in full, where 0.6.0 stopped at half and passed the cap.
+Under 1 Mbps, with eight players at once, the origin sent 0.65 Mbps and served 1 of 25 requests before, and 0.86 and 5 of 24 after. A cluster of 0.6.0 sent 0.87 and served 5 of 25. One run each.
 
 ## What the model found
 
@@ -95,11 +98,50 @@ On real processes, one run each, on a machine with ten times as many busy thread
 - Under an origin of 0.6.0, new shards had a limit of 87% of the cap. A new origin left 46 KB/s of a cap of 1 Mbps for shards and replicas of 0.6.0, which lend no floors.
 - With twenty enrolments a second under 2 Mbps, all servers sent 1.48 Mbps, where 0.6.0 had sent 1.73 on a quieter machine. Charging a handshake at its captured size, and not its largest, made that 1.57.
 
+## Every reply on a home's port
+
+Replies to `/played` and `/directory/later`, and the listener's own 400, 404, 413 and 503, passed no limiter. They now come out of the directory's share.
+
+| Option | Verdict |
+|---|---|
+| Pace a report's reply like a poll's | A report that was counted and then refused is told again, and counted twice. |
+| Take it from a shard's reservation | That grows with demand, but anyone could then starve placement with calls that need no key. |
+| **Pay for the reply's head, and only then read the report** | Chosen. A refused report has had no effect. The tally, which doubles the cost, is left out while any reply waits. |
+
+`tools/known-issues/fixed/cut_control_enrols_past_cap.py` replaces the case that was deleted without a pass. It keeps that one's cap, crowd, cut and twenty enrolments a second, adds a cut of reservations,
+and judges each second of a capture, where the old one judged the mean. Enrolments no longer wait for each other, since a control that is cut off must turn most away. Mbps under a cap of 2, at a load of 100 to 200:
+
+| 15 s in which | Mean | Busiest second | Enrolled, of 300 |
+|---|--:|--:|--:|
+| Control is cut off by TCP | 1.59 | 1.70 | 300 |
+| And by UDP | 1.68 | 1.77 | 71 |
+| The cut has healed | 1.57 | 1.69 | 300 |
+| Schedulers get 100 calls a second that they must refuse | | 1.79 | |
+
+The last row first counted every packet, and failed at 2.005 after the fix, against 2.145 before. The rest was the kernel's handshakes for a hundred connections a second, which promise 5 leaves out.
+That row now counts packets with data, and also holds each scheduler to its own share. The other rows count every packet.
+
+While homes enrol, origins withhold 1.6 times what the others send. A quarter is headroom, and the rest is other senders' standing tenths and the peak of 3 s. Control could wait in place of headroom,
+which by arithmetic would free under 3% of this cap during a flood, so that was not built.
+
+`origin_moved_by_name_doubles_cap.py` lies beside it. The earlier script could no longer run, since the new host rightly sends nothing until `--stopped`. This one proves the load before the move and after that word, and judges every second between. It held, at 9.07 Mbps of 10.
+
+## A request's cost at an origin
+
+Each request walked all senders five times. Now it counts its own sender again and adjusts running sums, and the tick walks them all. A term that ends is noticed up to a tick later, as it already was when no request came.
+One origin among 349 senders that each ask every 0.4 s, in virtual time on one busy core: 220 to 280 ms of CPU a second before, and 3 to 8 ms now. `town-blackout` refused none either way, and downgraded 9,179 and 9,155.
+
+## A sender that the cap starves
+
+Its homes' complaints were put down to disks or firewalls. Shards and the ledger now count what they shed for want of room, and the finding is `over_cap`.
+
+Under a cap of 0 a ledger replica that lost control fell to 300 bytes a second, and no origin had anything to grant. It now stays unlimited. A cap that is raised meanwhile is not in force until it has reached the ledger, and `set` says so.
+
 ## Left
 
 - A flood's onset still sheds asks for about 1.3 s. One that fits the quota takes its bytes from content, and 32 answers a second can fill a small floor.
-- Under a cap of 0, a replica that loses control falls to the least floor. Keeping no limit would pass a cap that was raised meanwhile.
 - A sender earns for only 0.2 s after each of its ticks, so one whose timers are a second late sends much less than it has reserved.
 - A scheduler that is cut off from every server keeps the floor of the cap that it knows. `set` fails for it, unless it is given `--allow-silent`.
 - Under about 0.3 Mbps a scheduler, a floor also depends on how many schedulers there are, and one that has not heard of a new one may take a little more than origins leave.
-- Drills do not record enrolment or the ledger's answers. A scheduler's replies to reports of played bytes pass no limiter, as before.
+- Drills do not record enrolment or the ledger's answers.
+- The JDK's server answers what is not HTTP with a 400 of its own, and `Expect` with a 100. Neither passes a limiter.

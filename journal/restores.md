@@ -82,7 +82,24 @@ Then the older, the newer and again the older backup were restored, with all dir
 An origin gets a share only once most witnesses know of it. So while most are silent, one may be sending that neither the backup nor `cluster.toml` lists. `control resume` then holds the origins' whole part for it,
 as for a scheduler that has left, until most witnesses have been heard or the operator says `--stopped`. Refusing to resume would also have stopped publishing and revoking, which need no share.
 
+A witness with an empty disk answers, and knows no more than a silent one. I first counted all such as silent. Every restore after the loss of all disks then left the origins without a share until the operator's word,
+which 0.6.0's steps do not give. But an origin sends only under passes, from a scheduler that lists it, and one that runs calls control with its version. So emptied witnesses count as silent if some listed origin has also lost its copy,
+and either a scheduler is silent or a caller has a version that no listed server explains. The hold ends when that is no longer so. A server says since which version it knows, so that following the restored control makes no witness of it; one of 0.6.0 does not.
+
+What is left is an unlisted origin that cannot reach control when it resumes. It sends until its homes' passes end, or for as long as an unlisted scheduler is cut off with it.
+
+## Ids after a merge
+
+A name can lead to a lower id than an edition that it replaced. The gateway took the higher id for the later, so ffmpeg got 404 for new segments under its first edition. It now follows the name.
+Homes have no stamps, so among the editions of a programme that has itself been replaced it still takes the highest id, and may show an earlier end.
+
+## A table of ISPs that nobody has
+
+If only origins kept their disks, the merge names a table that is lost, and no scheduler starts. Falling back to the backup's table, or none, would run without the operator's latest walls, unasked. So control's health names both `isps load` and `isps clear`.
+
 ## Revoking after a scheduler's restart
 
 A restarted shard cannot end grants that it has forgotten, and meets a box only at its next beat, up to 25 s later. A stored roster would put a disk write on the placement path.
 So `revoke` waits until every scheduler has run for a grant's life, 103 s. A scheduler that started before the cluster's first title has nothing to wait for, which spares a new cluster and the demo.
+
+A scheduler that was removed is asked no more, so the others count its grants as theirs, from when it has confirmed its removal or the operator has said `--stopped`. Until then it may still give some, and `revoke` fails.

@@ -48,3 +48,6 @@ Those that only moved, follow an interface or gained assertions are left out.
 
 **Not read:** most of the product's changes; most new tests and their models, among them `ControlHistory`, `EgressWorld` and `HomesModel`; `JudgeTest`, `RunQueueTest` and `ReturnAddressesTest` beyond their names;
 the stored fixtures; the new test runner. Test methods were compared one by one, but their shared set-up only in part. Figures from runs are their authors'.
+
+**Since then,** the deleted case has a stricter copy that holds ([reserving egress](reserving-egress.md#every-reply-on-a-homes-port)), `ClonesTest` draws as it did, `CloneStory` ages starts, and `revoke` waits for a removed scheduler.
+The arguments on an unknown origin, seven days and three blank disks were narrowed. No second reader has seen those changes.

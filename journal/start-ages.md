@@ -38,9 +38,13 @@ Forgotten blind starts are listed as before, but only when they are forgotten, s
 
 The estimate had been 4.7 GB more, and it is 4.0. Those accounts have no older marks or gaps, which real ones add. A start's first receipt took 1.6 to 2.9 µs, against 0.9 to 1.3.
 
-**The cost.** A quiet group of 0.6.0 kept up to 64 starts for months, and eight for good. It now keeps a week's, and three for good.
+**The cost.** A quiet group of 0.6.0 kept up to 64 starts for months, and eight for good. It now keeps a week's, and at first kept three for good.
+That became eight beside the highest, as in 0.6.0. A box that restarts daily has as many anyway, so the last row still bounds the memory, but a fleet that restarts seldom now reaches it too.
 
-**Left.** A start that is silent for seven days, behind three that are not, is forgotten. So is a lower ordinary one that was never heard. Some such limit must remain, since a restart looks like a silent clone.
+**Left.** A start that is silent for seven days, behind nine others, is forgotten. So is a lower ordinary one that was never heard. Some such limit must remain, since a restart looks like a silent clone.
+
+`CloneStory` also runs with half a day to a step, so that starts are forgotten between a backup, a close and a restore. Its model is exact, and nothing was paid twice.
+A restored ledger may credit a start that the latest close had forgotten, and takes that back when it adopts the close.
 
 ## Clones
 

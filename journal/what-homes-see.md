@@ -101,6 +101,7 @@ Nothing was found of a cluster with no homes, of a healthy one, while the homes'
 ## What it cannot tell
 
 - A liar who blames an idle server that no other network needs looks just like the one box of a hidden ledger. It gets an alarm, and an idle origin's share goes to busy ones.
-- A liar who really fetches four times what an origin sends, from another, can still make it look idle, if no other network speaks for it.
+- A liar who really fetches four times what an origin sends, from another, can still make it look idle, if no other network speaks for it, as when its homes are of 0.6.0. It then looks just like the only homes of a slow origin.
+  Also demanding that the origin use little of its own share adds nothing: with even shares, a quarter of another's bytes is at most a quarter of its own share. So the share goes where it can be used, and the harm is the alarm.
 - Within one network there is only the majority of those that came first. A fault that hits a few homes of a single address is not named.
 - One hidden ledger replica of three, or one of control, harms nobody and is not named. Nor is a failure to renew keys.

@@ -1,18 +1,15 @@
 # Open in the designs of 0.7.0
 
 What their authors knew to be left, and what other readers found. All were models. None of those below has a test yet, and no independent tester has tried the designs on real processes.
-Readers found more in [pages](pages-in-0.7.0.md), in [reserved egress and homes' reports](egress-and-reports-in-0.7.0.md), and in [the changed tests](../second-reading-0.7.0.md).
+Readers found more in [pages](pages-in-0.7.0.md) and in [the changed tests](../second-reading-0.7.0.md).
 
 ## Seen
 
 | Design | What happened |
 |---|---|
 | Premieres | A drill at a load of 490 refused 80%, and failed the check of slots for want of evidence on 54 credited leases. No box was over its slots. Not traced. |
-| Slivers | One viewer of 0.6.0 keeps an idle fleet from cutting plain slivers, since `Census.oldAskShare` decays only with further asks. |
 | The delivery core | Downgrades rose in `homes-evening` (242 to 357) and `homes-outage` (1,181 to 1,423). One seed of `crowd-close` refused 25 in 100,000. |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
-| | With control cut off by TCP while homes enrol, origins withheld about twice what control used, and sent 1.5 to 1.6 Mbps of a cap of 2. The script for that case was deleted though it ended in "too little load"; it no longer cuts reservations, which go by UDP. |
-| | Beside shards of 0.6.0, a new origin leaves about 40% of a cap of 1 Mbps unused, and under overload it served none of 21 requests. |
 | | One run got 503 for ten segments with the origin dead, which 0.6.0 played. It held with `--preheat`. Not traced. |
 | Pages | The publisher holds the whole event: 526 MB and 5.7 s of CPU an update at 259,000 segments, under load. 79% is reading the encoder's playlists. An MPD without a depth no longer slides. |
 | | VLC and ffmpeg stay in the first period of an MPD that leapt. |
@@ -22,9 +19,8 @@ Readers found more in [pages](pages-in-0.7.0.md), in [reserved egress and homes'
 
 ## From reading
 
-- **The ledger and control.** Three bad disks at once, at least two of them as `init` made them, look like a new group and found one. With 3 s a sync, an election would not finish.
-- **The cap.** An origin that neither the backup nor `cluster.toml` lists can still pass the cap, if most witnesses answer with empty disks. Counting those as silent would narrow it.
-- **Restores.** Values that 0.6.0 set have no stamps. `revoke` does not wait for a scheduler that was removed in the last 103 s. After a merge, a name can lead to a lower id than an edition that it replaced, and `OpenTitles` follows the highest.
+- **The ledger and control.** With 3 s a sync, an election would not finish.
+- **Restores.** Values that 0.6.0 set have no stamps.
 - **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three, or an origin that stalls after its first frame.
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.
 - **Pages.** Segments that only lost disks had, and that the encoder no longer lists, stay listed and fail.

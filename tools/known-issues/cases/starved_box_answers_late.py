@@ -1,4 +1,4 @@
-"""A box shares its one core with busy programs, while the origin is down. No request may be silent for 7 s.
+"""A box shares its one core with busy programs, and has about 1% of it, while the origin is down. No request may be silent for 7 s.
 Some are. Control: the core is left to the box."""
 
 from players_lib import *
@@ -15,7 +15,7 @@ if not CONTROL:
     core = {random.choice(list(os.sched_getaffinity(0)))}
     for thread in map(int, os.listdir(f"/proc/{home.p.pid}/task")):
         os.sched_setaffinity(thread, core)
-        os.setpriority(os.PRIO_PROCESS, thread, 10)
+        os.setpriority(os.PRIO_PROCESS, thread, 19)
     for _ in range(2):
         os.sched_setaffinity(
             spawn([sys.executable, "-c", "import time\nend = time.time() + 100\nwhile time.time() < end: pass"], "busy").pid, core
