@@ -107,8 +107,8 @@ final class Housekeeper implements AutoCloseable {
         List<Server> unmarked = now.settings().spec().ledgers().stream()
                 .filter(replica -> now.settings().hasStamps() && !LedgerMark.isIn(now, groupOf(replica)))
                 .toList();
-        List<NamedMark> marks = ServerSurvey.of(client, unmarked, LEDGER_TIMEOUT).answers().entrySet().stream()
-                .filter(answer -> answer.getValue().sum("ledger_accounts") > 0)
+        List<NamedMark> marks = ServerSurvey.of(client, unmarked, LEDGER_TIMEOUT, LedgerMark.ROUTE, Boolean.class).answers().entrySet().stream()
+                .filter(Map.Entry::getValue)
                 .map(answer -> new NamedMark(LedgerMark.of(groupOf(answer.getKey())), new Mark(1)))
                 .distinct()
                 .toList();

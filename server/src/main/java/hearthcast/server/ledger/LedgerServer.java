@@ -1,5 +1,8 @@
 package hearthcast.server.ledger;
 
+import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.Access;
+import hearthcast.server.directory.LedgerMark;
 import hearthcast.raft.Repute;
 import java.nio.file.Files;
 import hearthcast.client.admin.AdminClient;
@@ -117,6 +120,7 @@ public final class LedgerServer implements AutoCloseable {
                         : "if no replica of its group has data, " + Replicas.howToStart(me));
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
         new LedgerRoutes(replica, accounts, group, () -> listedGroups.getAsInt()).register(admin);
+        admin.route("GET", LedgerMark.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(accounts.with(Accounts::boxes) > 0));
 
         directory.awaitListed();
         listedGroups = () -> directory.spec().ledgerGroups();
