@@ -119,7 +119,7 @@ and judges each second of a capture, where the old one judged the mean. Enrolmen
 | Schedulers get 100 calls a second that they must refuse | | 1.79 | |
 
 The last row first counted every packet, and failed at 2.005 after the fix, against 2.145 before. The rest was the kernel's handshakes for a hundred connections a second, which promise 5 leaves out.
-That row now counts packets with data, and also holds each scheduler to its own share. The other rows count every packet.
+That row now counts packets with data, and also holds each scheduler to its own share of 0.042: it sent 0.11 before the fix, and 0.02 after. The other rows count every packet.
 
 While homes enrol, origins withhold 1.6 times what the others send. A quarter is headroom, and the rest is other senders' standing tenths and the peak of 3 s. Control could wait in place of headroom,
 which by arithmetic would free under 3% of this cap during a flood, so that was not built.

@@ -1,7 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.protocol.message.PollEncoder;
-import hearthcast.protocol.Env;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.cap.Floors;
@@ -15,6 +13,7 @@ import hearthcast.core.origin.Origin;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.Address;
+import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
 import hearthcast.protocol.Tuning;
 import hearthcast.protocol.message.BeatEncoder;
@@ -22,6 +21,7 @@ import hearthcast.protocol.message.CapacityEncoder;
 import hearthcast.protocol.message.HelloEncoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.PollDecoder;
+import hearthcast.protocol.message.PollEncoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;

@@ -1,6 +1,5 @@
 package hearthcast.raft;
 
-import java.util.function.Supplier;
 import hearthcast.common.process.Health;
 import hearthcast.common.process.Health.State;
 import hearthcast.raft.Provenance.Founding;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,11 +1,11 @@
 package hearthcast.app.cli;
 
-import hearthcast.common.io.DurableFiles;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.common.io.DurableFiles;
 import hearthcast.server.bootstrap.Replicas;
 import java.io.IOException;
 import java.nio.file.Path;

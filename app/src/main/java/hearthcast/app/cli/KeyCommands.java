@@ -83,8 +83,9 @@ public final class KeyCommands {
             Listing listing = control.listing();
             List<String> leaving = listing.settings().leavingSchedulers();
             if (!leaving.isEmpty()) {
-                warn("the change is stored, but the scheduler that was at " + String.join(", ", leaving)
-                        + " may still give grants; once it has stopped there, run `apply --stopped`, and then this again");
+                warn(
+                        "the change is stored, but the scheduler that was at " + String.join(", ", leaving)
+                                + " may still give grants; once it has stopped there, run `apply --stopped`, and then this again");
                 return false;
             }
             // One may have been struck off just now, and the others count from when they hear of that.
@@ -109,7 +110,8 @@ public final class KeyCommands {
             left.values().removeIf(Duration::isZero);
             if (!left.isEmpty()) {
                 Duration longest = Collections.max(left.values());
-                warn("the change is stored; waiting " + longest.toSeconds() + " s for grants to run out from before a restart or a removal of a scheduler, as told by "
+                warn("the change is stored; waiting " + longest.toSeconds()
+                        + " s for grants to run out from before a restart or a removal of a scheduler, as told by "
                         + names(List.copyOf(left.keySet())));
                 Thread.sleep(longest);
             }

@@ -1,6 +1,5 @@
 package hearthcast.core.cap;
 
-import hearthcast.protocol.Times;
 import static hearthcast.core.cap.Quota.LOAN_US;
 import static hearthcast.core.cap.Quota.MARGIN_US;
 import static hearthcast.core.cap.Quota.TERM_US;
@@ -8,6 +7,7 @@ import static hearthcast.core.cap.SlidingBudget.SECOND_US;
 
 import hearthcast.core.cap.Quota.Grant;
 import hearthcast.core.cap.Quota.Request;
+import hearthcast.protocol.Times;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;

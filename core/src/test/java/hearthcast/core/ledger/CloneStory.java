@@ -87,7 +87,9 @@ final class CloneStory {
         assertThat(paidBytes)
                 .isBetween(LEASE_BYTES * (credited.size() - pastTelling), LEASE_BYTES * credited.size())
                 .isEqualTo(world.accounts.bytes());
-        assertThat(proved.stream().filter(lease -> !credited.contains(lease) && !destroyed.contains(lease) && !expired.contains(lease)))
+        assertThat(proved.stream()
+                        .filter(lease ->
+                                !credited.contains(lease) && !destroyed.contains(lease) && !expired.contains(lease)))
                 .isEmpty();
         assertThat(proved.containsAll(credited)).isTrue();
     }
@@ -155,7 +157,8 @@ final class CloneStory {
         for (int run = 0, claim = 0; run < entry.runs; run++) {
             for (; claim < entry.ends[run]; claim++) {
                 List<Lease> leases = leases(entry.terms[run], entry.number(claim), entry.form(claim));
-                if (ticksPerStep > 1 && (result[claim] & ~LedgerEntry.PROVISIONAL) == Account.Outcome.TOO_OLD.ordinal()) {
+                if (ticksPerStep > 1
+                        && (result[claim] & ~LedgerEntry.PROVISIONAL) == Account.Outcome.TOO_OLD.ordinal()) {
                     expired.addAll(leases);
                 } else {
                     claims.add(leases);

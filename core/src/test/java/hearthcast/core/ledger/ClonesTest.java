@@ -1,6 +1,5 @@
 package hearthcast.core.ledger;
 
-import java.util.stream.LongStream;
 import static hearthcast.core.ledger.LedgerWorld.SECOND;
 import static hearthcast.core.ledger.TotalsTest.play;
 import static hearthcast.core.ledger.TotalsTest.prove;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;

@@ -41,7 +41,7 @@ final class LedgerWorld implements Directory, CreditLog {
     final Set<Long> down = new HashSet<>();
     final SplittableRandom random;
     Accounts accounts = new Accounts();
-    
+
     /** Is shown each entry and its result. */
     BiConsumer<byte[], byte[]> onCommit = (_, _) -> {};
 

@@ -1,17 +1,17 @@
 package hearthcast.server.control;
 
-import hearthcast.server.directory.LedgerMark;
-import hearthcast.server.control.Command.MergeMarks.NamedMark;
-import hearthcast.client.directory.Mark;
-import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.Mark;
 import hearthcast.core.catalog.Title;
+import hearthcast.server.control.Command.MergeMarks.NamedMark;
+import hearthcast.server.directory.LedgerMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -107,11 +107,15 @@ final class Housekeeper implements AutoCloseable {
         List<Server> unmarked = now.settings().spec().ledgers().stream()
                 .filter(replica -> now.settings().hasStamps() && !LedgerMark.isIn(now, groupOf(replica)))
                 .toList();
-        List<NamedMark> marks = ServerSurvey.of(client, unmarked, LEDGER_TIMEOUT, LedgerMark.ROUTE, Boolean.class).answers().entrySet().stream()
-                .filter(Map.Entry::getValue)
-                .map(answer -> new NamedMark(LedgerMark.of(groupOf(answer.getKey())), new Mark(1)))
-                .distinct()
-                .toList();
+        List<NamedMark> marks =
+                ServerSurvey.of(client, unmarked, LEDGER_TIMEOUT, LedgerMark.ROUTE, Boolean.class)
+                        .answers()
+                        .entrySet()
+                        .stream()
+                        .filter(Map.Entry::getValue)
+                        .map(answer -> new NamedMark(LedgerMark.of(groupOf(answer.getKey())), new Mark(1)))
+                        .distinct()
+                        .toList();
         if (!marks.isEmpty()) {
             log.commitStamped(new Command.MergeMarks(marks));
         }

@@ -1,6 +1,5 @@
 package hearthcast.server.directory;
 
-import hearthcast.daemon.admin.Handler;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.TrustStore;
@@ -16,6 +15,7 @@ import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Handler;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.server.directory.Outlet.Lane;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package hearthcast.server.directory;
 
-import hearthcast.raft.Repute;
-import java.util.concurrent.atomic.AtomicLong;
 import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
@@ -29,6 +27,7 @@ import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.Keyring;
+import hearthcast.raft.Repute;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.health.Voices;
 import hearthcast.server.isp.HeldIsps;
@@ -49,6 +48,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -280,7 +280,8 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
                     + "; make sure that it has stopped there, and run `apply --stopped`";
         }
         if (share != null && now.settings().cap().leavers().containsKey(ServerSettings.UNKNOWN_ORIGIN)) {
-            return "it has no share of the cap: " + String.join("; ", now.settings().leaverNotes());
+            return "it has no share of the cap: "
+                    + String.join("; ", now.settings().leaverNotes());
         }
         if (share != null && share.standsBack()) {
             return null;

@@ -1,9 +1,9 @@
 package hearthcast.server.directory;
 
-import hearthcast.daemon.admin.Handler;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.daemon.admin.AdminReply;
+import hearthcast.daemon.admin.Handler;
 import hearthcast.protocol.TokenBucket;
 import hearthcast.transport.net.KernelClock;
 import java.io.ByteArrayOutputStream;

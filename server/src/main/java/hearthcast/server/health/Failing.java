@@ -28,7 +28,8 @@ public record Failing(String name, Cause cause, String port, double share) {
                 "get no answer at %s, though it answers them; check firewalls and address translation on the way back"),
         SENDS_FAIL("get no answer at %s, since its host will not send datagrams; check its own firewall and routes"),
         RECEIPTS_WAIT("go unpaid, since receipts that reach %s do not commit; check the group's disks and links"),
-        OVER_CAP("get no answer at %s, since the cap leaves no room for its answers; raise the cap, or check that it reaches the origins by UDP"),
+        OVER_CAP(
+                "get no answer at %s, since the cap leaves no room for its answers; raise the cap, or check that it reaches the origins by UDP"),
         CAP_FULL("are refused: boxes cannot send it, and central is at its cap"),
         REFUSED("are refused, though central has room");
 

@@ -94,7 +94,8 @@ final class OwnCounts {
             case SHARD -> now(servers, "scheduler_boxes", Integer.toString(post.shard())) == 0;
             case ENROLMENT -> true;
             case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0;
-            case LEDGER -> receiptsWait(servers) || isOverCap(post) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
+            case LEDGER ->
+                receiptsWait(servers) || isOverCap(post) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
             case ORIGIN -> hasHadShare(servers.getFirst()) && isIdle(servers.getFirst(), origins);
         };
     }
@@ -141,14 +142,13 @@ final class OwnCounts {
     private boolean isOverCap(Post post) {
         List<Server> servers = post.servers();
         String shard = Integer.toString(post.shard());
-        double turnedAway =
-                switch (post.service()) {
-                    case PLAY, ORIGIN -> 0;
-                    case DIRECTORY -> growth(servers, "directory_refused");
-                    case ENROLMENT -> growth(servers, DROPPED);
-                    case SHARD -> growth(servers, DROPPED, shard) + growth(servers, "scheduler_asks_over_cap", shard);
-                    case LEDGER -> growth(servers, DROPPED) + growth(servers, "ledger_over_cap");
-                };
+        double turnedAway = switch (post.service()) {
+            case PLAY, ORIGIN -> 0;
+            case DIRECTORY -> growth(servers, "directory_refused");
+            case ENROLMENT -> growth(servers, DROPPED);
+            case SHARD -> growth(servers, DROPPED, shard) + growth(servers, "scheduler_asks_over_cap", shard);
+            case LEDGER -> growth(servers, DROPPED) + growth(servers, "ledger_over_cap");
+        };
         return turnedAway > 0;
     }
 

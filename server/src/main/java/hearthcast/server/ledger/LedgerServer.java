@@ -1,10 +1,5 @@
 package hearthcast.server.ledger;
 
-import hearthcast.daemon.admin.AdminReply;
-import hearthcast.daemon.admin.Access;
-import hearthcast.server.directory.LedgerMark;
-import hearthcast.raft.Repute;
-import java.nio.file.Files;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -16,12 +11,16 @@ import hearthcast.core.ledger.Accounts;
 import hearthcast.core.ledger.Front;
 import hearthcast.core.ledger.LedgerEntry;
 import hearthcast.daemon.ServerSockets;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
+import hearthcast.raft.Repute;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
+import hearthcast.server.directory.LedgerMark;
 import hearthcast.server.directory.Senders;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
@@ -29,6 +28,7 @@ import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.LoopEnv;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -120,7 +120,8 @@ public final class LedgerServer implements AutoCloseable {
                         : "if no replica of its group has data, " + Replicas.howToStart(me));
         LedgerMetrics metrics = new LedgerMetrics(admin.metrics(), accounts);
         new LedgerRoutes(replica, accounts, group, () -> listedGroups.getAsInt()).register(admin);
-        admin.route("GET", LedgerMark.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(accounts.with(Accounts::boxes) > 0));
+        admin.route(
+                "GET", LedgerMark.ROUTE, Access.SERVER, 0, _ -> AdminReply.json(accounts.with(Accounts::boxes) > 0));
 
         directory.awaitListed();
         listedGroups = () -> directory.spec().ledgerGroups();

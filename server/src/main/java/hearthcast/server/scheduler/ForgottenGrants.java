@@ -1,12 +1,12 @@
 package hearthcast.server.scheduler;
 
-import java.util.Set;
-import java.util.HashSet;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.directory.Listing;
 import hearthcast.protocol.wire.Sizes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**

@@ -1,7 +1,5 @@
 package hearthcast.server.control;
 
-import hearthcast.server.directory.DirectorySync;
-import hearthcast.client.cluster.ClusterSpec;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,10 +8,12 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.process.Resources;
+import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.TestCaches;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package hearthcast.server.isp;
 
-import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.admin.AdminClient;
-import hearthcast.client.cluster.ClusterSpec;
 import static hearthcast.server.control.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.process.Resources;

@@ -1,12 +1,12 @@
 package hearthcast.server.scheduler;
 
-import hearthcast.client.cluster.ClusterFile;
-import hearthcast.client.cluster.Server;
-import hearthcast.client.cluster.RegionSpec;
-import hearthcast.client.cluster.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.cluster.ClusterFile;
+import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.CatalogPage;
@@ -69,8 +69,10 @@ class ForgottenGrantsTest {
         RegionSpec region = two.regions().getFirst();
         Server gone = region.schedulers().getLast();
         String file = ClusterFile.write(two);
-        ClusterSpec one = ClusterFile.parse("cluster.toml", file.substring(0, file.lastIndexOf("[[region.scheduler]]")));
-        CapSplit leaving = CapSplit.NONE.withDirectory(1_000_000, two, 1).claim(0, "a", 1).change(1_000_000, one, 2);
+        ClusterSpec one =
+                ClusterFile.parse("cluster.toml", file.substring(0, file.lastIndexOf("[[region.scheduler]]")));
+        CapSplit leaving =
+                CapSplit.NONE.withDirectory(1_000_000, two, 1).claim(0, "a", 1).change(1_000_000, one, 2);
         grants.follow(signed(settings, pages));
         nowNs.addAndGet(Duration.ofHours(1).toNanos());
 
