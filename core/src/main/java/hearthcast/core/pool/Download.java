@@ -350,7 +350,7 @@ public abstract class Download {
         }
         while (lacked(covered) != 0
                 && nowUs >= home.alarm.strain.restsUntilUs()
-                && (ranges.isEmpty() || mayAddSource(nowUs) || needsAllAtOnce(nowUs))) {
+                && (ranges.isEmpty() || mayAddSource(nowUs) || needsAllAtOnce(nowUs) || awaitsTakeover())) {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);
             Link box = choose(lacked(covered), nowUs);
@@ -406,6 +406,10 @@ public abstract class Download {
         return pool.isSlivered() && rank(nowUs) == Rank.RESCUE && hedges(nowUs);
     }
 
+    private boolean awaitsTakeover() {
+        return ranges.getLast().isForsaken();
+    }
+
     /** How often it has bid for a lease. */
     public final int dials() {
         return dials;
@@ -435,11 +439,11 @@ public abstract class Download {
         return originRestsUntilUs;
     }
 
-    /** Those that an origin has been asked for. */
+    /** Those that an origin has been asked for, and is still counted on for. */
     public final int chunksAtOrigin() {
         int chunks = 0;
         for (Range range : ranges) {
-            chunks |= range.link == null ? (int) range.pieces() : 0;
+            chunks |= range.link == null && !range.isForsaken() ? (int) range.pieces() : 0;
         }
         return chunks;
     }
@@ -692,7 +696,7 @@ public abstract class Download {
             home.origins.onTrouble();
             home.origins.onLowestFailed();
             Origins.Access used = Objects.requireNonNull(range.access);
-            home.origins.onSilent(used);
+            home.origins.onSilent(used, range.isLeased());
             onOriginFailed(used, home.nowUs());
         }
     }
@@ -742,7 +746,10 @@ public abstract class Download {
         long covered = verified;
         for (Range range : ranges) {
             int end = range.end();
-            if (range.isTimed() && !(lineIsExcuse && home.line.limits(range.rate()))) {
+            if (range.isForsaken()) {
+                double sentMeanwhile = range.rate() * 2e-6 * (double) range.firstByteUs();
+                end = Math.min(end, range.first + (int) ((range.bytes() + sentMeanwhile) / chunkBytes));
+            } else if (range.isTimed() && !(lineIsExcuse && home.line.limits(range.rate()))) {
                 int reached = range.first + (int) Math.min(end, (range.bytes() + range.rate() * horizonS) / chunkBytes);
                 end = range.secondsTo(end, chunkBytes) <= toleratedS ? end : Math.min(end, reached);
             } else if (!range.hasBegun()

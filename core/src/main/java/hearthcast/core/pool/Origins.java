@@ -190,12 +190,12 @@ public final class Origins {
     }
 
     /**
-     * A viewer's transfer has ended, whole or not. Returns whether its origin is slow although it has room, and a pass for another is needed.
+     * A transfer has brought so much since a time. Returns whether its origin is slow although it has room, and a pass for another is needed.
      */
-    boolean onSent(Access used, int bytes, long tookUs, double topBytesPerS, Rank rank) {
+    boolean onSent(Access used, int bytes, long sinceUs, double topBytesPerS, long roundTripUs) {
         return hasChoice()
                 && spareBytesPerS > SPARE_TIMES * topBytesPerS
-                && paces.onSent(used.address, bytes, tookUs, topBytesPerS, rank.isAbove(Rank.AHEAD), link.nowUs())
+                && paces.onSent(used.address, bytes, sinceUs, topBytesPerS, roundTripUs, link.nowUs())
                 && isSlow(used.address)
                 && turnFrom(used, false)
                 && isAt(used);
@@ -252,7 +252,10 @@ public final class Origins {
         return isNews && hasChoice() && isAt(used);
     }
 
-    void onSilent(Access used) {
+    void onSilent(Access used, boolean hadBegun) {
+        if (hadBegun && hasChoice()) {
+            paces.onStalled(used.address, link.nowUs());
+        }
         silentSinceUs.putIfAbsent(used.address, link.nowUs());
     }
 
@@ -269,6 +272,11 @@ public final class Origins {
     /** Whether the pass in use is still for this origin. */
     boolean isAt(Access used) {
         return access != null && access.address == used.address;
+    }
+
+    /** Whether the home has turned from it as too slow, so that another should take over what it is sending. */
+    boolean hasForsaken(Access used) {
+        return !isAt(used) && isSlow(used.address);
     }
 
     boolean hasChoice() {

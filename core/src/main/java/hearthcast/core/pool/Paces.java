@@ -1,24 +1,34 @@
 package hearthcast.core.pool;
 
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Times;
 import hearthcast.protocol.Witness;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How fast origins that have room send to a viewer. A slow one looks just like a thin line of the home's own, so the home
- * tries others. It keeps away from the first only if one of those is quicker.
+ * How fast origins that have room send to a home, read while they send. A slow one looks just like a thin line of the home's
+ * own, so the home tries others. It keeps away from the first only if one of those is quicker. See journal/sick-servers.md.
  */
 final class Paces {
     /** Below so many times the top rung's rate, a viewer is made to step down. */
     private static final double CRAWL_TIMES = 2;
 
-    /** A reading lasts this long, or ends sooner once it has more bytes than a crawl could bring. A hiccup is shorter. */
-    private static final double READING_S = 3;
+    /** A reading is short enough to save the request. It lasts so many round trips at least, for TCP's slow start. */
+    private static final long READING_US = 400_000;
 
-    /** Time for two more readings, unless the viewer has stopped needing origins. */
+    private static final int READING_TRIPS = 8;
+
+    /** Bytes come in bursts, so with fewer than these it lasts twice as long. */
+    private static final int READING_BYTES = 48 << 10;
+
+    /** Time for two more readings, unless the home has stopped needing origins. */
     private static final long TRIAL_US = 30_000_000;
 
-    /** A return costs a few downgrades, and a thin line's trials a few connections. */
+    /** A first crawl may be a hiccup. Each further one in a row doubles the time away. */
+    private static final long FIRST_AWAY_US = 15_000_000;
+
+    /** A thin line's trials cost a few connections and chunks in this time. */
     private static final long REMEMBERED_US = 180_000_000;
 
     /** If so many are all slow, it is the home's own line. */
@@ -26,67 +36,92 @@ final class Paces {
 
     private static final double QUICKER = 2;
 
-    /** A wireless line can double its speed from one reading to the next, so the operator is told only of more. */
+    /** A wireless line can double its speed from one reading to the next, so the operator is told only of more, and of a second time. */
     private static final double FAR_QUICKER = 4;
 
-    private record Pace(double bytesPerS, boolean crawls, long atUs) {}
+    private static final class Pace {
+        double bytesPerS;
+        boolean crawls;
+        long atUs = Times.LONG_AGO;
+
+        /** Whether another has been far quicker since its latest reading, and how often in a row that was so before. */
+        boolean isOutpaced;
+
+        int relapses;
+
+        // The reading that is under way. Sound and picture share it.
+        long bytes;
+        long sendingUs;
+        long countedUntilUs = Times.LONG_AGO;
+        double crawlBytesPerS;
+    }
 
     private final Witness witness;
     private final Map<Long, Pace> paces = new TreeMap<>();
-
-    // The reading that is under way. Sound and picture share it.
-    private long origin;
-    private double bytes;
-    private double seconds;
-    private double crawlBytesPerS;
 
     Paces(Witness witness) {
         this.witness = witness;
     }
 
-    /**
-     * Takes one transfer, and returns whether that has ended a reading.
-     *
-     * @param isPressing false for a rank that the origin may rightly have kept waiting
-     */
-    boolean onSent(long from, int sentBytes, long tookUs, double topBytesPerS, boolean isPressing, long nowUs) {
-        if (!isPressing && sentBytes * 1e6 < CRAWL_TIMES * topBytesPerS * (double) tookUs) {
-            return false;
-        } else if (from != origin) {
-            origin = from;
-            bytes = 0;
-            seconds = 0;
-            crawlBytesPerS = 0;
-        }
-        bytes += sentBytes;
-        seconds += (double) Math.max(1, tookUs) / 1e6;
-        crawlBytesPerS = Math.max(crawlBytesPerS, CRAWL_TIMES * topBytesPerS);
-        if (seconds < READING_S && bytes < crawlBytesPerS * READING_S) {
+    /** Takes what one transfer has brought since a time, and returns whether that has ended a reading. */
+    boolean onSent(long from, int bytes, long sinceUs, double topBytesPerS, long roundTripUs, long nowUs) {
+        Pace pace = paces.computeIfAbsent(from, _ -> new Pace());
+        pace.bytes += bytes;
+        pace.sendingUs += nowUs - Math.max(sinceUs, pace.countedUntilUs);
+        pace.countedUntilUs = nowUs;
+        pace.crawlBytesPerS = Math.max(pace.crawlBytesPerS, CRAWL_TIMES * topBytesPerS);
+        long readingUs = Math.max(READING_US, READING_TRIPS * roundTripUs) * (pace.bytes < READING_BYTES ? 2 : 1);
+        if (pace.sendingUs < readingUs && (double) pace.bytes * 1e6 < pace.crawlBytesPerS * (double) readingUs) {
             return false;
         }
-        Pace pace = new Pace(bytes / seconds, bytes < crawlBytesPerS * seconds, nowUs);
-        origin = 0;
-        paces.values().removeIf(old -> nowUs - old.atUs > REMEMBERED_US);
-        paces.put(from, pace);
-        paces.forEach((other, its) -> {
-            if (its.crawls && pace.bytesPerS > FAR_QUICKER * its.bytesPerS) {
-                witness.originOutpaced(other);
-            }
-        });
+        double bytesPerS = (double) pace.bytes * 1e6 / (double) Math.max(1, pace.sendingUs);
+        read(pace, bytesPerS, bytesPerS < pace.crawlBytesPerS, nowUs);
         return true;
+    }
+
+    /** It began to send, and fell silent. */
+    void onStalled(long origin, long nowUs) {
+        read(paces.computeIfAbsent(origin, _ -> new Pace()), 0, true, nowUs);
     }
 
     /** Whether it crawls, and another is quicker or has yet to be tried. */
     boolean isAvoided(long one, int listed, long nowUs) {
         Pace own = paces.get(one);
-        return own != null
-                && own.crawls
-                && nowUs - own.atUs <= REMEMBERED_US
-                && (paces.values().stream().anyMatch(other -> other.bytesPerS > QUICKER * own.bytesPerS)
-                        || (paces.size() < Math.min(MOST_TRIED, listed) && nowUs - own.atUs < TRIAL_US));
+        if (own == null || !own.crawls) {
+            return false;
+        }
+        int tried = 0;
+        for (Pace other : paces.values()) {
+            if (nowUs - other.atUs <= REMEMBERED_US) {
+                if (other.bytesPerS > QUICKER * own.bytesPerS) {
+                    return nowUs - own.atUs < Backoff.doubled(FIRST_AWAY_US, own.relapses, REMEMBERED_US);
+                }
+                tried++;
+            }
+        }
+        return tried < Math.min(MOST_TRIED, listed) && nowUs - own.atUs < TRIAL_US;
     }
 
     void forget() {
         paces.clear();
+    }
+
+    private void read(Pace pace, double bytesPerS, boolean crawls, long nowUs) {
+        pace.relapses = !crawls ? 0 : pace.isOutpaced ? pace.relapses + 1 : pace.relapses;
+        pace.isOutpaced = false;
+        pace.bytesPerS = bytesPerS;
+        pace.crawls = crawls;
+        pace.atUs = nowUs;
+        pace.bytes = 0;
+        pace.sendingUs = 0;
+        pace.crawlBytesPerS = 0;
+        paces.forEach((origin, other) -> {
+            if (other.crawls && nowUs - other.atUs <= REMEMBERED_US && bytesPerS > FAR_QUICKER * other.bytesPerS) {
+                other.isOutpaced = true;
+                if (other.relapses > 0) {
+                    witness.originOutpaced(origin);
+                }
+            }
+        });
     }
 }
