@@ -222,6 +222,28 @@ class TwoOriginsTest {
     }
 
     @Test
+    void theRequestThatFindsAnOriginTricklingIsFinishedByTheOther() {
+        stage.transport.script = transfer -> transfer.flow(transfer.address == SECOND_ORIGIN ? 30_000 : 5_000_000);
+
+        assertThat(playLadder(0, 2)).allMatch(ending -> ending.ends.equals(List.of("PLAYED")));
+        assertThat(stage.outpacedOrigins).as("once may be a hiccup").isEmpty();
+    }
+
+    @Test
+    void anOriginThatStallsAfterItsFirstBytesIsReportedToo() {
+        stage.transport.script = transfer -> {
+            if (transfer.address == SECOND_ORIGIN) {
+                stage.after(50_000, () -> transfer.receive(1_000));
+            } else {
+                transfer.flow(5_000_000);
+            }
+        };
+
+        assertThat(playLadder(0, 32)).allMatch(ending -> ending.ends.equals(List.of("PLAYED")));
+        assertThat(stage.outpacedOrigins).containsOnly(SECOND_ORIGIN);
+    }
+
+    @Test
     void aHomeWhoseOwnLineIsThinTriesTheOtherOnceAndBlamesNeither() {
         stage.transport.script = transfer -> transfer.flow(150_000);
 

@@ -747,8 +747,7 @@ public abstract class Download {
         for (Range range : ranges) {
             int end = range.end();
             if (range.isForsaken()) {
-                double sentMeanwhile = range.rate() * 2e-6 * (double) range.firstByteUs();
-                end = Math.min(end, range.first + (int) ((range.bytes() + sentMeanwhile) / chunkBytes));
+                end = range.handOverAt(chunkBytes);
             } else if (range.isTimed() && !(lineIsExcuse && home.line.limits(range.rate()))) {
                 int reached = range.first + (int) Math.min(end, (range.bytes() + range.rate() * horizonS) / chunkBytes);
                 end = range.secondsTo(end, chunkBytes) <= toleratedS ? end : Math.min(end, reached);

@@ -274,9 +274,9 @@ public final class Origins {
         return access != null && access.address == used.address;
     }
 
-    /** Whether the home has turned from it as too slow, so that another should take over what it is sending. */
-    boolean hasForsaken(Access used) {
-        return !isAt(used) && isSlow(used.address);
+    /** Whether the home has turned from it for sending less than this. */
+    boolean hasForsaken(Access used, double bytesPerS) {
+        return !isAt(used) && isSlow(used.address) && paces.isBelow(used.address, bytesPerS);
     }
 
     boolean hasChoice() {

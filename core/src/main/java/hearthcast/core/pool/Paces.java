@@ -102,6 +102,11 @@ final class Paces {
         return tried < Math.min(MOST_TRIED, listed) && nowUs - own.atUs < TRIAL_US;
     }
 
+    boolean isBelow(long origin, double bytesPerS) {
+        Pace pace = paces.get(origin);
+        return pace != null && pace.bytesPerS < bytesPerS;
+    }
+
     void forget() {
         paces.clear();
     }

@@ -47,6 +47,20 @@ class SickServersTest {
         assertThat(score.refused(40, 52)).isLessThan(score.refused(8, 20) / 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kind='thin_line';mbps=0.4",
+                "kind='thin_line';mbps=3",
+                "kind='bad_link';loss=0.1",
+                "kind='bad_link';loss=1;direction='out';from='viewers'",
+                "kind='stutter';share=0.99;spell_s=0.15"
+            })
+    void oneSickOriginOfThreeCostsNoRefusal(String sickness) {
+        assertThat(run("hearthcast", 3, 400, ORIGIN + "for_s=55;" + sickness).refused(5, 60))
+                .isZero();
+    }
+
     @Test
     void anEventThatWouldDoNothingIsRefused() {
         assertThatThrownBy(() -> run("hearthcast", 1, 200, ORIGIN + "for_s=1;kind='bad_link'"))
