@@ -18,6 +18,7 @@ import hearthcast.protocol.message.Router;
 import hearthcast.transport.net.Loop;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -110,16 +111,16 @@ final class BoxMetrics {
         open.add(isProbe ? 0 : 1);
         return fetch.whenComplete((fetched, failure) -> {
             open.add(isProbe ? 0 : -1);
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             if (fetched != null) {
                 onPlayed(fetched);
-            } else if ((failure instanceof CompletionException ? failure.getCause() : failure)
-                    instanceof RefusedException refused) {
+            } else if (cause instanceof RefusedException refused) {
                 lastRequestUnanswered = refused.reason() == Refusal.NO_SCHEDULER;
                 if (!isProbe || refused.reason() != Refusal.NOT_PUBLISHED) {
                     requests.increment();
                     refusals(refused.reason()).increment();
                 }
-            } else {
+            } else if (!(cause instanceof CancellationException)) {
                 lastRequestUnanswered = true;
             }
         });

@@ -62,6 +62,11 @@ record LocalFirst(HomeHost network, @Nullable DiskCache cache, BoxMetrics metric
     }
 
     @Override
+    public void abandon(long segment) {
+        network.abandon(segment);
+    }
+
+    @Override
     public void prepare(long segment) {
         network.prepare(segment);
     }

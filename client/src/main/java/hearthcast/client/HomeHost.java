@@ -3,7 +3,6 @@ package hearthcast.client;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.HomeDirectory;
-import hearthcast.client.directory.RoutedSocket;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.client.health.Experience;
 import hearthcast.client.health.Lookout;
@@ -37,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -88,7 +88,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     private final Loop loop;
-    private final RoutedSocket socket;
+    private final HomeSocket socket;
     private final OwnNat nat;
     private final JoinFile join;
     private final Path dataDir;
@@ -125,9 +125,9 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.dataDir = dataDir;
         this.enrolled = Enrolment.credentials(join, region, dataDir);
         this.directory = HomeDirectory.start(join, HomeId.region(enrolled.id()), dataDir, enrolled);
-        this.socket = new RoutedSocket(socket, directory);
+        this.socket = new HomeSocket(loop, socket, directory, this::ownShards, this::greet);
         this.nat = new OwnNat(loop, this.socket, this.socket::ownAddresses);
-        this.transfers = loop.call(() -> new HomeTransport(loop, socket, this.socket::route));
+        this.transfers = loop.call(() -> new HomeTransport(loop, this.socket::sendToPeer, this.socket::routes));
         this.experience = directory.played().experience();
         this.lookout = new Lookout(experience, directory, enrolled.id());
         this.transport = new VerifyingTransport(lookout.watching(transfers), directory.verifier());
@@ -197,6 +197,19 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     @Override
+    public void abandon(long segment) {
+        loop.execute(() -> {
+            home().abandon(segment);
+            for (Request request : List.copyOf(atCore)) {
+                if (request.segment == segment) {
+                    atCore.remove(request);
+                    request.pending.fail(new CancellationException("nobody waits for the segment"));
+                }
+            }
+        });
+    }
+
+    @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
         return request(from, deadline, (requester, timeUs) -> home().requestNewest(from, timeUs, requester));
     }
@@ -211,7 +224,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
         Pending<Fetched> pending = track();
         long dueUs = askedUs + TimeUnit.MICROSECONDS.convert(deadline);
-        Request request = new Request(pending, dueUs, call);
+        Request request = new Request(segment, pending, dueUs, call);
         int title = SegmentKey.title(segment);
         if (directory.listing().knows(title)) {
             if (catalog().title(title) == null) {
@@ -369,10 +382,14 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** Neighbours in the ring never share a process. */
     private void greetShards(int count) {
-        List<Long> shards = Objects.requireNonNull(core).link.ownRegion().shards();
+        List<Long> shards = ownShards();
         for (int left = count; left > 0; left--) {
             greet(shards.get(Math.floorMod(id() + greetings++, shards.size())));
         }
+    }
+
+    private List<Long> ownShards() {
+        return Objects.requireNonNull(core).link.ownRegion().shards();
     }
 
     private void noteOffer(Offer offer) {
@@ -469,19 +486,21 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** A fetch as one core was given it. What a core says after it has been replaced is ignored. */
     private final class Request implements Requester {
+        private final long segment;
         private final Pending<Fetched> pending;
         private final long dueUs;
         private final ObjIntConsumer<Requester> call;
 
         /** @param call gives it to the current core, with the microseconds that are left */
-        Request(Pending<Fetched> pending, long dueUs, ObjIntConsumer<Requester> call) {
+        Request(long segment, Pending<Fetched> pending, long dueUs, ObjIntConsumer<Requester> call) {
+            this.segment = segment;
             this.pending = pending;
             this.dueUs = dueUs;
             this.call = call;
         }
 
         Request again() {
-            return new Request(pending, dueUs, call);
+            return new Request(segment, pending, dueUs, call);
         }
 
         void ask() {
@@ -490,14 +509,14 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
 
         @Override
-        public void onPlayed(long segment, Segment content, int centralBytes) {
+        public void onPlayed(long played, Segment content, int centralBytes) {
             if (!atCore.remove(this)) {
                 return;
             }
             Fetched.From from = centralBytes == 0
                     ? Fetched.From.PEER
                     : centralBytes < content.content().length ? Fetched.From.MIXED : Fetched.From.CENTRAL;
-            pending.complete(new Fetched(segment, content.content(), from, centralBytes));
+            pending.complete(new Fetched(played, content.content(), from, centralBytes));
         }
 
         @Override

@@ -31,6 +31,9 @@ public interface SegmentFetcher {
                         : CompletableFuture.failedFuture(new RefusedException(Refusal.NOT_PUBLISHED, 0)));
     }
 
+    /** Cancels the fetches of this segment, which nobody waits for any more, and frees the line for others. Never blocks. */
+    default void abandon(long segment) {}
+
     /** The track, at or below this segment's, to ask for it on. For the next segment, that track is then prepared. */
     default CompletableFuture<Integer> outlook(long segment) {
         return CompletableFuture.completedFuture(SegmentKey.track(segment));

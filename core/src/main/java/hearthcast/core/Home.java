@@ -172,6 +172,11 @@ public final class Home implements Node, Viewer, Source {
     }
 
     @Override
+    public void abandon(long segment) {
+        fetcher.abandon(segment);
+    }
+
+    @Override
     public int outlook(long segment) {
         return fetcher.outlook(segment);
     }

@@ -60,6 +60,31 @@ class ThinLineTest {
         assertThat(fetch(0, 4)).isEqualTo("PLAYED");
     }
 
+    @Test
+    void placesThatAPlayerHasAbandonedLeaveTheLineToTheOneWhereItStays() {
+        start(2);
+        viewer.readAhead(32_000_000);
+        Ending unheard = new Ending();
+        for (int sequence : List.of(8, 4, 11, 7)) {
+            viewer.request(SEGMENT + sequence, 20_000_000, true, false, unheard);
+            stage.runMs(300);
+            viewer.abandon(SEGMENT + sequence);
+        }
+
+        assertThat(fetch(0, 3)).isEqualTo("PLAYED");
+        assertThat(unheard.ends).isEmpty();
+    }
+
+    @Test
+    void whatWasAbandonedGoesOnFromWhatWasVerifiedIfItIsAskedForAgain() {
+        start(4);
+        viewer.request(SEGMENT, 20_000_000, true, false, new Ending());
+        stage.runMs(2_500);
+        viewer.abandon(SEGMENT);
+
+        assertThat(fetch(0, 2)).isEqualTo("PLAYED");
+    }
+
     /** The line needs 3.4 s of the 4. */
     @Test
     @ExpectedToFail(

@@ -68,7 +68,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     // The event loop's own.
     private boolean isFull;
-    private boolean mayHalfClose = true;
+    private final HangUpProbe probe = new HangUpProbe();
 
     private volatile @Nullable Reply reply;
     private volatile long answeredNs = System.nanoTime();
@@ -87,7 +87,9 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_S),
                         new Overflow(),
+                        probe.belowCodec(),
                         new HttpServerCodec(limits),
+                        probe,
                         new HttpServerKeepAliveHandler(),
                         this);
     }
@@ -108,7 +110,6 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
             int bytes = heapBytes(head);
             boolean isTooMany = waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES;
             isFull = isTooMany;
-            mayHalfClose = Player.of(head.headers()) == Player.OTHER;
             long arrivedNs = System.nanoTime();
             worker.execute(() -> {
                 answer(head, arrivedNs - answeredNs > 0 ? arrivedNs : answeredNs, isTooMany);
@@ -117,16 +118,12 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /**
-     * A client that has closed only its sending side still wants its answers, and looks just like one that has gone.
-     * Browsers and ffmpeg never do that, so what they abandon at a seek is not asked for again.
-     */
+    /** A client that has closed only its sending side still wants its answers. The {@link HangUpProbe} finds one that has gone. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        boolean hasEnded = event instanceof ChannelInputShutdownEvent;
-        if (hasEnded && mayHalfClose && channel.isOpen()) {
+        if (event instanceof ChannelInputShutdownEvent && channel.isOpen()) {
             worker.execute(this::drop);
-        } else if (hasEnded || (event instanceof IdleStateEvent && waitingBytes.get() == 0)) {
+        } else if (event instanceof IdleStateEvent && waitingBytes.get() == 0) {
             drop();
         }
     }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -40,11 +41,21 @@ final class Segments {
 
     private record Name(long segment, Nonce edition, boolean orLower) {}
 
+    /** A player that still wants a segment asks again within this long of a 503. */
+    private static final Duration UNATTENDED = Duration.ofSeconds(3);
+
     private record Kept(byte[] content, long atNs) {}
+
+    /** The requests that wait for one segment. */
+    private static final class Attendance {
+        int waiters;
+        long leftNs;
+    }
 
     private final SegmentFetcher fetcher;
     private final LinkedHashMap<Name, Kept> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Name, CompletableFuture<Fetched>> underway = new HashMap<>();
+    private final Map<Long, Attendance> attendances = new HashMap<>();
     private final SentBytes sentBytes = new SentBytes();
     private long recentBytes;
     private volatile long shortUntilNs = System.nanoTime();
@@ -75,12 +86,11 @@ final class Segments {
         while (true) {
             boolean isPatient = isShortage();
             Duration deadline = isPatient ? attempt.plus(GRACE) : Collections.min(List.of(left, attempt));
-            CompletableFuture<Fetched> begun = room.keepFor(start(segment, deadline, startup));
-            requested.run();
+            CompletableFuture<Fetched> begun = room.keepFor(begin(segment, deadline, startup));
             if (isPatient) {
                 watch(begun, attempt);
             }
-            if (!patience.outlasts(begun)) {
+            if (!attend(segment, begun, patience, requested)) {
                 RefusedException last = lastRefusal;
                 throw isShortage()
                         ? Unavailable.of(last != null ? last : new RefusedException(Refusal.TOO_SLOW, 0))
@@ -122,9 +132,8 @@ final class Segments {
     /** One attempt, which ends with the request, for a player that will then turn to another rung. */
     Fetched tryOnce(long segment, Patience patience, boolean startup, Memory.Share room, Runnable requested)
             throws Unavailable, InterruptedException {
-        CompletableFuture<Fetched> begun = room.keepFor(start(segment, patience.left(), startup));
-        requested.run();
-        if (!patience.outlasts(begun)) {
+        CompletableFuture<Fetched> begun = room.keepFor(begin(segment, patience.left(), startup));
+        if (!attend(segment, begun, patience, requested)) {
             throw Patience.exhausted();
         }
         try {
@@ -138,8 +147,8 @@ final class Segments {
     @Nullable
     Fetched tryAnyRung(long top, Duration deadline, Patience patience, boolean startup, Memory.Share room)
             throws Unavailable, InterruptedException {
-        CompletableFuture<Fetched> begun = room.keepFor(start(new Name(top, nonce(top), true), deadline, startup));
-        if (!patience.outlasts(begun)) {
+        CompletableFuture<Fetched> begun = room.keepFor(begin(new Name(top, nonce(top), true), deadline, startup));
+        if (!attend(top, begun, patience, () -> {})) {
             throw Patience.exhausted();
         }
         try {
@@ -218,6 +227,54 @@ final class Segments {
     /** One attempt, which nobody waits for yet. */
     CompletableFuture<Fetched> start(long segment, Duration deadline, boolean startup) {
         return start(new Name(segment, nonce(segment), false), deadline, startup);
+    }
+
+    /** Waits for a fetch that has just begun. A player's hanging up interrupts it. */
+    private boolean attend(long segment, CompletableFuture<Fetched> begun, Patience patience, Runnable requested)
+            throws InterruptedException {
+        boolean hasHungUp = false;
+        try {
+            requested.run();
+            return patience.outlasts(begun);
+        } catch (InterruptedException e) {
+            hasHungUp = true;
+            throw e;
+        } finally {
+            leave(segment, hasHungUp);
+        }
+    }
+
+    private synchronized void leave(long segment, boolean hasHungUp) {
+        Attendance attendance = Objects.requireNonNull(attendances.get(segment));
+        attendance.leftNs = System.nanoTime();
+        if (--attendance.waiters == 0 && hasHungUp) {
+            abandon(segment);
+        }
+    }
+
+    private void abandon(long segment) {
+        attendances.remove(segment);
+        underway.values().removeIf(CompletableFuture::isDone);
+        if (underway.keySet().removeIf(name -> name.segment == segment)) {
+            fetcher.abandon(segment);
+        }
+    }
+
+    private CompletableFuture<Fetched> begin(long segment, Duration deadline, boolean startup) {
+        return begin(new Name(segment, nonce(segment), false), deadline, startup);
+    }
+
+    /** The caller must {@link #attend} it. */
+    private synchronized CompletableFuture<Fetched> begin(Name name, Duration deadline, boolean startup) {
+        CompletableFuture<Fetched> begun = start(name, deadline, startup);
+        attendances.computeIfAbsent(name.segment, _ -> new Attendance()).waiters++;
+        // A fetch that has outlasted its request must not keep the line from a player that has moved on.
+        Map.copyOf(attendances).forEach((other, its) -> {
+            if (its.waiters == 0 && System.nanoTime() - its.leftNs > UNATTENDED.toNanos()) {
+                abandon(other);
+            }
+        });
+        return begun;
     }
 
     private synchronized CompletableFuture<Fetched> start(Name name, Duration deadline, boolean startup) {

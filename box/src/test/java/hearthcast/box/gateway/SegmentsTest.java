@@ -28,6 +28,7 @@ class SegmentsTest implements SegmentFetcher {
 
     private final Segments segments = new Segments(this);
     private final Memory.Share room = new Memory(1).tryTake("", 1);
+    private final List<Long> abandoned = new CopyOnWriteArrayList<>();
     private final List<Duration> deadlines = new CopyOnWriteArrayList<>();
 
     @Test
@@ -54,6 +55,32 @@ class SegmentsTest implements SegmentFetcher {
         while (!segments.isOverloaded()) {
             Thread.sleep(1);
         }
+    }
+
+    @Test
+    void aFetchIsAbandonedOnlyOnceEveryPlayerHasHungUp() {
+        Runnable secondComesAndGoes = () -> {
+            hangUpOn(STUCK, () -> {});
+            assertThat(abandoned).isEmpty();
+        };
+        hangUpOn(STUCK, secondComesAndGoes);
+        assertThat(abandoned).containsExactly(STUCK);
+
+        hangUpOn(STUCK, () -> {});
+        assertThat(deadlines).as("it is fetched anew").hasSize(2);
+    }
+
+    private void hangUpOn(long segment, Runnable meanwhile) {
+        assertThatThrownBy(() -> segments.fetch(segment, ATTEMPT, new Patience(), false, room, () -> {
+                    meanwhile.run();
+                    Thread.currentThread().interrupt();
+                }))
+                .isInstanceOf(InterruptedException.class);
+    }
+
+    @Override
+    public void abandon(long segment) {
+        abandoned.add(segment);
     }
 
     @Test

@@ -173,10 +173,23 @@ class GatewayLimitsTest {
         InputStream answer = ask("/show/all.ts");
         players.getFirst().shutdownOutput();
         assertThat(head(ask("/"))).contains("404 Not");
+        String early = new String(answer.readNBytes(2), UTF_8);
         closed.complete(null);
 
-        assertThat(head(answer)).contains("200 OK");
+        assertThat(early + head(answer)).startsWith("HTTP/1.1 200 OK");
         assertThat(answer.readAllBytes()).hasSize(5);
+    }
+
+    @Test
+    void whatAPlayerHasHungUpOnIsAbandoned() throws Exception {
+        publish(1, 5);
+        cluster.text("show/index.m3u8");
+        cluster.hangs = _ -> true;
+        ask("/show/all.ts", "User-Agent: ExoPlayerLib/2.19.1");
+        long segment = cluster.hanging.take();
+        players.getFirst().close();
+
+        assertThat(cluster.abandoned.poll(1, TimeUnit.MINUTES)).isEqualTo(segment);
     }
 
     @Test

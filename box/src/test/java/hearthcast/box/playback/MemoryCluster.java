@@ -45,10 +45,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -66,6 +68,12 @@ public final class MemoryCluster
     public final Map<String, Title> titles = new ConcurrentHashMap<>();
     public final Map<Integer, Title> editions = new ConcurrentHashMap<>();
     public final List<Long> asked = new CopyOnWriteArrayList<>();
+
+    /** Fetches of these never end. */
+    public volatile LongPredicate hangs = _ -> false;
+
+    public final BlockingQueue<Long> hanging = new LinkedBlockingQueue<>();
+    public final BlockingQueue<Long> abandoned = new LinkedBlockingQueue<>();
 
     public final List<Long> prepared = new CopyOnWriteArrayList<>();
 
@@ -191,6 +199,11 @@ public final class MemoryCluster
     public String text(String path) throws IOException, InterruptedException {
         return new String(get(path).body(), StandardCharsets.UTF_8)
                 .replaceAll("(\\?|&|&amp;)hearthcast-edition=[0-9]+", "");
+    }
+
+    @Override
+    public void abandon(long segment) {
+        abandoned.add(segment);
     }
 
     @Override
@@ -404,7 +417,10 @@ public final class MemoryCluster
     @Override
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
         asked.add(segment);
-        if (isCutOff) {
+        if (hangs.test(segment)) {
+            hanging.add(segment);
+            return new CompletableFuture<>();
+        } else if (isCutOff) {
             return CompletableFuture.failedFuture(new CutOffException());
         }
         if (mayDowngrade && refuses.or(isLate).test(segment)) {

@@ -25,7 +25,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -510,7 +512,11 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     /** Null if it does not answer. */
     private @Nullable ExcerptReply ask(URI source, Batch wished) {
-        for (URI address : Hosts.everyAddress(List.of(source))) {
+        List<URI> addresses = new ArrayList<>(Hosts.everyAddress(List.of(source)));
+        // An address that has failed beside a working one would cost each poll a timeout.
+        URI working = lastAnswered;
+        addresses.sort(Comparator.comparing(address -> !address.equals(working)));
+        for (URI address : addresses) {
             ExcerptReply reply = pull(address, wished.query(), false);
             if (reply != null) {
                 lastAnswered = address;

@@ -46,6 +46,12 @@ public final class RoutedSocket implements DatagramSocket {
         return useIpv6 ? ipv6 : to;
     }
 
+    /** A server's IPv6 address, or 0 if it has none. */
+    public long ipv6(long server) {
+        follow();
+        return ipv6ByNumber.get(server);
+    }
+
     @Override
     public void receive(Receiver receiver) {
         socket.receive((datagram, length, from) -> receiver.onDatagram(datagram, length, number(from)));
@@ -86,7 +92,8 @@ public final class RoutedSocket implements DatagramSocket {
         socket.close();
     }
 
-    private long number(long from) {
+    /** The server at this address. Any other address is left as it is. */
+    public long number(long from) {
         if (!Address.isIpv6(from)) {
             return from;
         }

@@ -118,6 +118,12 @@ public final class Fetcher implements Viewer {
     }
 
     @Override
+    public void abandon(long segment) {
+        streams.forEach(stream -> stream.abandon(segment));
+        home.soon();
+    }
+
+    @Override
     public void readAhead(int durationUs) {
         aheadUs = durationUs;
     }

@@ -2,7 +2,7 @@ package hearthcast.core.viewer;
 
 import hearthcast.protocol.transfer.Segment;
 
-/** Hears how one request went. Exactly one of played and refused is called, before the deadline. */
+/** Hears how one request went. Exactly one of played and refused is called, before the deadline, unless it is abandoned. */
 public interface Requester {
     /**
      * The segment is whole and verified.

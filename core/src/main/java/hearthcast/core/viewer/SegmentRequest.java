@@ -77,6 +77,10 @@ final class SegmentRequest {
         }
     }
 
+    boolean isRequestFor(long segment) {
+        return requester != null && pool.reel.segment(askedRung, sequence) == segment;
+    }
+
     /** Since its request. */
     long waitedUs() {
         return home.nowUs() - askedUs;

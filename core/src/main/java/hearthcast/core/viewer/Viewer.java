@@ -27,6 +27,12 @@ public interface Viewer {
      */
     default void prepare(long segment) {}
 
+    /**
+     * Nobody waits for this segment any more. Its requests end at once, and their requesters hear nothing further. What was
+     * verified is kept for a while, in case it is asked for again.
+     */
+    default void abandon(long segment) {}
+
     /** Lets it fetch and hold this much of what follows the last request in the same title. It starts with none. */
     default void readAhead(int durationUs) {}
 

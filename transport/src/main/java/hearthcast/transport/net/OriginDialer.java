@@ -26,6 +26,9 @@ public final class OriginDialer implements Dialer {
 
     private static final int MOST_KEPT = 8;
 
+    /** An origin's second address is tried too once its first has been silent for this long, as in RFC 8305. */
+    private static final long HEAD_START_US = 250_000;
+
     private final Loop loop;
     private final Semaphore room;
     private final List<Connection> kept = new ArrayList<>(0);
@@ -50,13 +53,18 @@ public final class OriginDialer implements Dialer {
 
     /** Whether a transfer from there would need no handshake. */
     public boolean keeps(long address) {
-        return keptTo(address) != null;
+        return keptTo(List.of(address)) != null;
     }
 
     @Override
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
-        Download download = new Download(address, new HolderEnd(ticket, first, end), receiver);
-        Connection used = keptTo(address);
+        return dial(List.of(address), ticket, first, end, receiver);
+    }
+
+    /** The same for an origin with one or two addresses, the better first. */
+    public Call dial(List<Long> addresses, Ticket ticket, int first, int end, Receiver receiver) {
+        Download download = new Download(addresses, new HolderEnd(ticket, first, end), receiver);
+        Connection used = keptTo(addresses);
         if (used == null) {
             download.connect();
         } else {
@@ -69,9 +77,9 @@ public final class OriginDialer implements Dialer {
         return download;
     }
 
-    private @Nullable Connection keptTo(long address) {
+    private @Nullable Connection keptTo(List<Long> addresses) {
         for (Connection connection : kept.reversed()) {
-            if (connection.address == address) {
+            if (addresses.contains(connection.address)) {
                 return connection;
             }
         }
@@ -79,8 +87,11 @@ public final class OriginDialer implements Dialer {
     }
 
     private final class Download implements Call {
-        final long address;
+        final List<Long> addresses;
         final HolderEnd keys;
+
+        /** Those that are still being made. The first to be ready carries the transfer. */
+        final List<Connection> racing = new ArrayList<>(2);
 
         @Nullable
         Receiver receiver;
@@ -93,28 +104,54 @@ public final class OriginDialer implements Dialer {
         /** The origin or a router may have dropped a kept connection without this end hearing of it. */
         boolean mayRetry;
 
-        Download(long address, HolderEnd keys, Receiver receiver) {
-            this.address = address;
+        private Loop.Timer headStart = Loop.Timer.NONE;
+        private int tried;
+
+        Download(List<Long> addresses, HolderEnd keys, Receiver receiver) {
+            this.addresses = addresses;
             this.keys = keys;
             this.receiver = receiver;
         }
 
         void connect() {
             mayRetry = false;
+            headStart.cancel();
+            long address = addresses.get(tried++);
+            if (tried < addresses.size()) {
+                headStart = loop.after(HEAD_START_US, this::connect);
+            }
             try {
-                connection = new Connection(loop.newConnection(), this);
-                connection.open();
+                Connection next = new Connection(loop.newConnection(), address, this);
+                racing.add(next);
+                next.open();
             } catch (ChannelException outOfDescriptors) {
                 loop.execute(this::onBroken);
             }
         }
 
+        void onConnected(Connection winner) {
+            racing.remove(winner);
+            endRace();
+            connection = winner;
+        }
+
+        private void endRace() {
+            headStart.cancel();
+            tried = addresses.size();
+            for (Connection loser : racing) {
+                loser.download = null;
+                loser.drop();
+            }
+            racing.clear();
+        }
+
         void onBroken() {
             Receiver listening = receiver;
+            boolean hasAnother = connection == null ? tried < addresses.size() : mayRetry && position == 0;
             connection = null;
-            if (listening != null && mayRetry && position == 0) {
+            if (listening != null && hasAnother) {
                 connect();
-            } else if (listening != null) {
+            } else if (listening != null && racing.isEmpty()) {
                 receiver = null;
                 listening.onBroken();
             }
@@ -124,6 +161,7 @@ public final class OriginDialer implements Dialer {
         @Override
         public void close(Proof proof) {
             receiver = null;
+            endRace();
             if (connection != null) {
                 connection.drop();
             }
@@ -138,10 +176,10 @@ public final class OriginDialer implements Dialer {
 
         private Loop.Timer expiry = Loop.Timer.NONE;
 
-        Connection(SocketChannel channel, Download first) {
+        Connection(SocketChannel channel, long address, Download first) {
             super(OriginDialer.this.loop, channel);
             channel.config().setSoLinger(0).setConnectTimeoutMillis(0);
-            address = first.address;
+            this.address = address;
             download = first;
         }
 
@@ -150,7 +188,8 @@ public final class OriginDialer implements Dialer {
             loop.netty().register(channel).addListener(registered -> {
                 if (registered.isSuccess()) {
                     channel.connect(Addresses.toSocket(address)).addListener(connected -> {
-                        if (connected.isSuccess()) {
+                        if (connected.isSuccess() && download != null) {
+                            download.onConnected(this);
                             ask();
                         } else {
                             drop();
@@ -222,6 +261,7 @@ public final class OriginDialer implements Dialer {
         @Override
         void onGone() {
             if (download != null) {
+                download.racing.remove(this);
                 download.onBroken();
             }
         }

@@ -7,23 +7,24 @@ import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.LoopEnv;
 import hearthcast.transport.net.OriginDialer;
 import hearthcast.transport.net.Sender;
-import java.util.function.LongUnaryOperator;
+import java.util.List;
+import java.util.function.LongFunction;
 
 /** Runs a home's transfers on a loop: with other homes through its one socket, and from origins over TCP. */
 public final class HomeTransport implements Dialer {
     private final Loop loop;
     private final PeerPath peers;
     private final OriginDialer origins;
-    private final LongUnaryOperator route;
+    private final LongFunction<List<Long>> routes;
 
     /** Call on the loop, as all else. */
     public HomeTransport(Loop loop, Sender socket) {
-        this(loop, socket, LongUnaryOperator.identity());
+        this(loop, socket, List::of);
     }
 
-    /** @param route gives the address at which this host reaches an origin */
-    public HomeTransport(Loop loop, Sender socket, LongUnaryOperator route) {
-        this.route = route;
+    /** @param routes gives the one or two addresses at which this host may reach an origin, the better first */
+    public HomeTransport(Loop loop, Sender socket, LongFunction<List<Long>> routes) {
+        this.routes = routes;
         LoopEnv env = new LoopEnv(loop, socket);
         this.loop = loop;
         peers = new PeerPath(env);
@@ -50,6 +51,8 @@ public final class HomeTransport implements Dialer {
 
     @Override
     public Call dial(long address, Ticket ticket, int first, int end, Receiver receiver) {
-        return (ticket.isCentral() ? origins : peers).dial(route.applyAsLong(address), ticket, first, end, receiver);
+        return ticket.isCentral()
+                ? origins.dial(routes.apply(address), ticket, first, end, receiver)
+                : peers.dial(address, ticket, first, end, receiver);
     }
 }

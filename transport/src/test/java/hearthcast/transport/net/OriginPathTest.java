@@ -7,8 +7,11 @@ import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Transfer.End;
+import hearthcast.transport.media.Dialer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -27,6 +30,27 @@ class OriginPathTest {
     private static final Segment SEGMENT = segment(KEY, 2_000_000);
     private static final long FAST = 1_000_000_000;
     private static final long SLOW = 100_000;
+
+    /** A listener whose queue is full leaves handshakes unanswered, and one that is closed refuses them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @EnabledOnOs(OS.LINUX)
+    void anOriginIsReachedAtItsSecondAddressIfItsFirstIsSilentOrShut(boolean isSilent) throws Exception {
+        try (OriginRig rig = serving(true, FAST);
+                ServerSocket dead = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket _ = new Socket(dead.getInetAddress(), dead.getLocalPort());
+                Socket _ = new Socket(dead.getInetAddress(), dead.getLocalPort())) {
+            long first = Address.withPort(Addresses.LOOPBACK, dead.getLocalPort());
+            if (!isSilent) {
+                dead.close();
+            }
+            Dialer both = (address, ticket, from, end, receiver) ->
+                    rig.dialer.dial(List.of(first, address), ticket, from, end, receiver);
+
+            assertThat(rig.fetch(both, KEY, 0, 1).end()).isEqualTo(End.COMPLETE);
+            assertThat(keepsConnection(rig)).isTrue();
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

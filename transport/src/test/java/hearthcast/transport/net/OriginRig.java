@@ -11,6 +11,7 @@ import hearthcast.protocol.transfer.Segment;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transfer;
 import hearthcast.transport.media.Backlog;
+import hearthcast.transport.media.Dialer;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.TestSegments;
 import hearthcast.transport.media.VerifyingTransport;
@@ -129,8 +130,12 @@ final class OriginRig implements Source, SegmentStore, AutoCloseable {
     }
 
     Fetch fetch(long key, int first, int end) {
+        return fetch(dialer, key, first, end);
+    }
+
+    Fetch fetch(Dialer through, long key, int first, int end) {
         return loop.call(() -> {
-            Assembly assembly = new VerifyingTransport(dialer, VERIFIER).assemble(key);
+            Assembly assembly = new VerifyingTransport(through, VERIFIER).assemble(key);
             CompletableFuture<Transfer.End> over = new CompletableFuture<>();
             Transfer transfer = assembly.fetch(endpoint.address(), ticket(key), first, end, over::complete);
             return new Fetch(assembly, transfer, over);
