@@ -4,12 +4,14 @@ import hearthcast.BadInput;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
+import hearthcast.common.io.Json;
 import hearthcast.common.process.Children;
 import hearthcast.lab.drill.Rendezvous.Stage;
 import hearthcast.lab.fleet.FleetStatus;
 import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.rig.DrillDir;
+import hearthcast.lab.rig.Logbook;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.scenario.Event;
@@ -102,10 +104,17 @@ public final class Drill {
                 Watch watch = new Watch(dir, plan, servers, children);
                 prepare(scene, watch);
                 beginPolls(cluster, board);
-                LoadMeter meter = play(scene, watch, children);
-                saveStatuses(cluster, servers);
-                drain(board, watch, rendezvous);
-                LoadMeter.Load load = meter.result(watch.fleetStatuses(), watch.crashes());
+                LoadMeter.Load load;
+                try (HostLog log = new HostLog(board, children)) {
+                    LoadMeter meter = play(scene, watch, children);
+                    saveStatuses(cluster, servers);
+                    drain(board, watch, rendezvous);
+                    FleetStatus fleets = FleetStatus.merge(watch.fleetStatuses());
+                    Logbook logbook = log.finish();
+                    logbook.add(fleets.logbook());
+                    Json.MAPPER.writeValue(dir.out().resolve("logbook.json"), logbook);
+                    load = meter.result(fleets, logbook, watch.crashes());
+                }
                 DrillDir.write(dir.out().resolve("load.json"), load);
                 recorder.clock(plan.host(), rendezvous.errorUs());
                 readLedger(scene, watch, rendezvous);

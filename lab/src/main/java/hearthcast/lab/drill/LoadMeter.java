@@ -3,6 +3,7 @@ package hearthcast.lab.drill;
 import hearthcast.common.process.Child;
 import hearthcast.lab.fleet.FleetStatus;
 import hearthcast.lab.fleet.Traffic;
+import hearthcast.lab.rig.Logbook;
 import hearthcast.lab.scenario.Scenario;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
@@ -34,6 +35,7 @@ final class LoadMeter {
      * The content of {@code load.json}.
      *
      * @param busyMean the share of the whole machine in use, by anyone
+     * @param stolen the share that its hypervisor gave to others
      * @param processCores the mean number of cores that each process used
      * @param timerLag the worst of the fleets' threads
      * @param perRequest null on a host without requests
@@ -44,6 +46,7 @@ final class LoadMeter {
             int cores,
             double busyMean,
             double busyPeak,
+            double stolen,
             Map<String, Double> processCores,
             FleetStatus.Lag timerLag,
             boolean saturated,
@@ -53,7 +56,7 @@ final class LoadMeter {
         String summary() {
             return String.format(
                     Locale.ROOT,
-                    "harness: %.1f of %d cores used; machine %.0f%% busy (peak %.0f%%); timers late by %.1f ms at p99,"
+                    "harness: %.1f of %d cores used; machine %.0f%% busy (peak %.0f%%), %.0f%% stolen; timers late by %.1f ms at p99,"
                             + " %.0f ms at most%s%s%s",
                     processCores.values().stream()
                             .mapToDouble(Double::doubleValue)
@@ -61,6 +64,7 @@ final class LoadMeter {
                     cores,
                     100 * busyMean,
                     100 * busyPeak,
+                    100 * stolen,
                     timerLag.p99Ms(),
                     timerLag.maxMs(),
                     perRequest == null
@@ -114,14 +118,19 @@ final class LoadMeter {
         return sum(used, Watch.FLEET, cpu -> (double) cpu.toNanos() / 1e6);
     }
 
-    Load result(List<FleetStatus> fleets, List<String> crashes) {
+    Load result(FleetStatus total, Logbook logbook, List<String> crashes) {
         Map<String, Double> cores = new TreeMap<>();
         used.forEach((name, cpu) -> cores.put(name, rounded((double) cpu.toNanos() / (double) (lastNs - firstNs))));
-        FleetStatus total = FleetStatus.merge(fleets);
+        long untilS = scenario.durationUs() / 1_000_000;
+        long allUs = logbook.seconds().keySet().stream()
+                .filter(name -> name.startsWith("cpu_"))
+                .mapToLong(name -> logbook.sum(name, 0, untilS))
+                .sum();
         return new Load(
                 HostCapacity.local().cores(),
                 rounded(busy.getAverage()),
                 rounded(Math.max(0, busy.getMax())),
+                rounded((double) logbook.sum("cpu_steal_us", 0, untilS) / Math.max(1.0, (double) allUs)),
                 cores,
                 total.lag(),
                 total.lag().p99Ms() > SATURATED_LAG_MS || busy.getAverage() > SATURATED_BUSY,

@@ -6,6 +6,7 @@ import hearthcast.lab.rig.Bulletin;
 import hearthcast.lab.rig.DatagramPaths;
 import hearthcast.lab.rig.DrillDir;
 import hearthcast.lab.rig.Housing;
+import hearthcast.lab.rig.Logbook;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.rig.Rig;
@@ -106,7 +107,7 @@ public final class Fleet {
     }
 
     private void report(FleetStatus.Stage stage) {
-        DrillDir.write(rig.dir().fleetStatus(index), new FleetStatus(stage, FleetStatus.Lag.NONE, Map.of(), Map.of()));
+        DrillDir.write(rig.dir().fleetStatus(index), new FleetStatus(stage, FleetStatus.Lag.NONE, Map.of(), Map.of(), Logbook.empty()));
     }
 
     /** The host's homes are dealt round its lanes in turn, so each lane gets the same mix. */

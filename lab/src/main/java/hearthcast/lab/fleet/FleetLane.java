@@ -7,6 +7,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Topology;
+import hearthcast.core.catalog.Track;
 import hearthcast.lab.record.CsvRecorder;
 import hearthcast.lab.record.LeaseBytes;
 import hearthcast.lab.record.LeaseLog;
@@ -14,6 +15,8 @@ import hearthcast.lab.record.Measure;
 import hearthcast.lab.record.Recorder;
 import hearthcast.lab.rig.DatagramPaths;
 import hearthcast.lab.rig.DelayLine;
+import hearthcast.lab.rig.KernelCounts;
+import hearthcast.lab.rig.Logbook;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.rig.Rig;
@@ -29,6 +32,7 @@ import hearthcast.protocol.wire.Inbound;
 import hearthcast.transport.net.Addresses;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,6 +79,8 @@ final class FleetLane implements ViewerDriver.Stage {
     private final Map<String, Long> counters = new TreeMap<>();
     private final Traffic traffic = new Traffic();
     private final Histogram lagUs = new Histogram(2);
+    private final Logbook logbook = Logbook.empty();
+    private final KernelCounts kernel = new KernelCounts(Path.of("/proc"), logbook);
     private long loopAheadUs;
 
     /** {@code number} counts this host's lanes. */
@@ -120,7 +126,7 @@ final class FleetLane implements ViewerDriver.Stage {
             world.describe(home, recorder);
             ViewerDriver driver = new ViewerDriver(world, home, recorder, this);
             at(driver.startsUs(), () -> {
-                HomeSession session = begin(home, null, driver::watch);
+                HomeSession session = begin(home, null, real -> driver.watch(timed(real)));
                 if (driver.opensUs() != Long.MAX_VALUE) {
                     urgentlyAt(driver.opensUs(), () -> driver.open(session.core()));
                 }
@@ -132,6 +138,7 @@ final class FleetLane implements ViewerDriver.Stage {
         }
         at(SECOND_US / 2, () -> eachSecond(SECOND_US / 2));
         at(0, () -> probeLag(0));
+        logThread(-Rig.LEAD_US);
         at(world.scenario().warmupUs(), () -> traffic.setCounting(true));
         at(world.scenario().durationUs(), () -> traffic.setCounting(false));
         timers.workInTurns(TURN_US);
@@ -163,7 +170,7 @@ final class FleetLane implements ViewerDriver.Stage {
         loop.close();
         FleetStatus.Lag lag = new FleetStatus.Lag(
                 lagUs.getValueAtPercentile(50) / 1e3, lagUs.getValueAtPercentile(99) / 1e3, lagUs.getMaxValue() / 1e3);
-        return new FleetStatus(FleetStatus.Stage.ENDED, lag, counters, traffic.totals());
+        return new FleetStatus(FleetStatus.Stage.ENDED, lag, counters, traffic.totals(), logbook);
     }
 
     /** Once the last request is over no new copy gets through, or receipts would never finish draining. */
@@ -195,6 +202,23 @@ final class FleetLane implements ViewerDriver.Stage {
 
     void tally(String counter, long amount) {
         counters.merge(counter, amount, Long::sum);
+    }
+
+    void log(String name, long amount) {
+        logbook.count(name, nowUs(), amount);
+    }
+
+    /** Leaves the warm-up out. */
+    void time(String stage, long tookUs) {
+        if (nowUs() - tookUs >= world.scenario().warmupUs()) {
+            logbook.time(stage, tookUs);
+        }
+    }
+
+    @Override
+    public void onAnswered(long dueUs, boolean startup, int track) {
+        logbook.count(track == Track.NONE ? "refused" : track == 0 ? "on_top" : "downgraded", dueUs, 1);
+        time(startup ? "first_request" : "later_request", nowUs() - dueUs);
     }
 
     @Override
@@ -278,6 +302,15 @@ final class FleetLane implements ViewerDriver.Stage {
         }
     }
 
+    private Transport timed(Transport real) {
+        return segment -> new TimedAssembly(this, real.assemble(segment));
+    }
+
+    private void logThread(long dueUs) {
+        kernel.logLane(dueUs - 1);
+        at(dueUs + SECOND_US, () -> logThread(dueUs + SECOND_US));
+    }
+
     private void watch(ViewerDriver driver, HomeSession session) {
         if (driver.dueUs() != Long.MAX_VALUE) {
             // A request's clock runs from when it is due, and a real player does not queue behind other homes.
@@ -330,6 +363,8 @@ final class FleetLane implements ViewerDriver.Stage {
     private void probeLag(long dueUs) {
         long nowUs = nowUs();
         lagUs.recordValueWithExpectedInterval(Math.max(0, nowUs - dueUs), LAG_PROBE_US);
+        log("timer_probes", 1);
+        log("timer_late_us", nowUs - dueUs);
         if (nowUs - dueUs > LAG_WORTH_A_LINE_US) {
             LOG.warn("timers ran {} ms late at {} s", (nowUs - dueUs) / 1_000, dueUs / SECOND_US);
         }

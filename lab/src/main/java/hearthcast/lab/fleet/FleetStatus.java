@@ -1,5 +1,6 @@
 package hearthcast.lab.fleet;
 
+import hearthcast.lab.rig.Logbook;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,14 +13,18 @@ import java.util.function.Function;
  * @param counters sums over its homes, filled in at the end
  * @param traffic the same for the counts of {@link Traffic}
  */
-public record FleetStatus(Stage stage, Lag lag, Map<String, Long> counters, Map<String, Long> traffic) {
+public record FleetStatus(
+        Stage stage, Lag lag, Map<String, Long> counters, Map<String, Long> traffic, Logbook logbook) {
     /** The final statuses of several threads or processes, as one. */
     public static FleetStatus merge(List<FleetStatus> parts) {
+        Logbook logbook = Logbook.empty();
+        parts.forEach(part -> logbook.add(part.logbook));
         return new FleetStatus(
                 Stage.ENDED,
                 parts.stream().map(FleetStatus::lag).reduce(Lag.NONE, Lag::worst),
                 sum(parts, FleetStatus::counters),
-                sum(parts, FleetStatus::traffic));
+                sum(parts, FleetStatus::traffic),
+                logbook);
     }
 
     private static Map<String, Long> sum(List<FleetStatus> parts, Function<FleetStatus, Map<String, Long>> counts) {

@@ -14,7 +14,10 @@ import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
 import hearthcast.protocol.auth.Ticket;
+import hearthcast.protocol.message.AckDecoder;
+import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.transfer.Transport;
+import hearthcast.protocol.wire.Inbound;
 import hearthcast.transport.media.Dialer;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.VerifyingTransport;
@@ -65,6 +68,7 @@ final class HomeSession implements Node {
     private long transferInHand;
     private boolean frozen;
     private boolean over;
+    private boolean isJoining;
 
     /** A viewer has no {@code box}. */
     HomeSession(FleetLane lane, HomeWire wire, int home, Home.@Nullable Box box, UnaryOperator<Transport> watch) {
@@ -87,6 +91,8 @@ final class HomeSession implements Node {
         Transport transport =
                 watch.apply(new VerifyingTransport(dialer, lane.fleet().verifier()));
         core = new Home(env, credentials, lane.directory(), transport, Tuning.DEFAULT, new Watcher(), box);
+        isJoining = box != null;
+        lane.log("boxes_switched_on", isJoining ? 1 : 0);
         wire.deliverTo(this::onDatagram);
         loopEnv.start(this);
     }
@@ -212,7 +218,16 @@ final class HomeSession implements Node {
             transferInHand = Packet.transferOf(datagram);
             moving.onHolderHeard(transferInHand);
         }
+        if (isJoining && !isPacket && isAck(datagram, length)) {
+            isJoining = false;
+            lane.log("boxes_joined", 1);
+        }
         (isPacket ? path : core).onDatagram(datagram, length, from);
+    }
+
+    private static boolean isAck(DirectBuffer datagram, int length) {
+        Inbound inbound = new Inbound();
+        return inbound.frame(datagram, length) && inbound.type() == AckDecoder.TEMPLATE_ID;
     }
 
     private void wakePath() {
@@ -238,6 +253,18 @@ final class HomeSession implements Node {
     private final class Watcher extends HomeWitness {
         Watcher() {
             super(lane.world(), credentials.id(), lane.recorder(), lane.leases());
+        }
+
+        @Override
+        public void decided(long tookUs) {
+            super.decided(tookUs);
+            lane.time("ask", tookUs);
+        }
+
+        @Override
+        public void receiptSettled(Receipt receipt, Verdict verdict) {
+            super.receiptSettled(receipt, verdict);
+            lane.log("receipts_settled", 1);
         }
 
         @Override

@@ -38,6 +38,9 @@ public final class ViewerDriver {
 
         /** The hash of the segment as published. */
         byte[] publishedHash(long segment);
+
+        /** The viewer has a request's segment on this track, before any pacing, or has refused it with {@link Track#NONE}. */
+        default void onAnswered(long dueUs, boolean startup, int track) {}
     }
 
     private final World world;
@@ -228,6 +231,7 @@ public final class ViewerDriver {
                 throw new IllegalStateException(
                         "asked for " + SegmentKey.format(asked) + " and got " + SegmentKey.format(segment));
             }
+            stage.onAnswered(dueUs, startup, SegmentKey.track(segment));
             Guide pacer = guide;
             Runnable lastByte =
                     () -> handOver(segment, stage.publishedHash(segment), stage.hash(content), centralBytes);
@@ -242,6 +246,7 @@ public final class ViewerDriver {
 
         @Override
         public void onRefused(Refusal reason, int retryAfterMs) {
+            stage.onAnswered(dueUs, startup, Track.NONE);
             recorder.refused(number, stage.nowUs(), reason);
             end(allowedUs());
         }
