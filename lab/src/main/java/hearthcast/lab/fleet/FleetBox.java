@@ -114,9 +114,8 @@ final class FleetBox {
         public Reader reader(long segment, int first, int end) {
             TokenCache.Relayed held = disk.relayed(segment, first, end);
             if (held == null) {
-                SegmentStore published = lane.fleet().titles()::read;
                 return disk.has(segment, first, end)
-                        ? published.reader(segment, first, end)
+                        ? done -> lane.fleet().titles().read(segment, first, end, done)
                         : SegmentStore.super.reader(segment, first, end);
             }
             return done -> done.accept(Stretch.ofPart(held.part(), held.first(), first, end));
@@ -125,7 +124,7 @@ final class FleetBox {
         @Override
         public void read(long segment, Consumer<@Nullable Segment> done) {
             if (disk.has(segment)) {
-                lane.fleet().titles().read(segment, done);
+                done.accept(lane.fleet().titles().segment(segment));
             } else {
                 lane.count(Measure.UPLOADS_NOT_HELD, region(), 1);
                 done.accept(null);
