@@ -24,7 +24,7 @@ final class Sizing {
     private static final double LEAST_LOAD_FOR_BYTES = 0.06;
 
     /** A lane that falls behind makes its viewers hedge, which adds work. But twice the lanes make bundles a quarter the size. */
-    private static final double LANE_LOAD = 0.4;
+    private static final double LANE_LOAD = 0.25;
 
     private static final int LARGEST_SHRINK = 1_024;
     /** A transfer from the origin takes a descriptor, and a process has 20,000. */
@@ -39,6 +39,9 @@ final class Sizing {
     private static final double LARGEST_CHOSEN_HEAP_BYTES = 8e9;
 
     private static final long BASE_HEAP_BYTES = 512L << 20;
+    /** With less, a fifth of the time goes on collecting. */
+    private static final long HEAP_BYTES_PER_CORE = 4L << 30;
+
     private static final double MEMORY_SHARE = 0.5;
     private static final int BOXES_PER_LEDGER_GROUP = 500_000;
     /** Beyond this many boxes, a whole record of leases is too large to gather from the hosts. */
@@ -81,6 +84,8 @@ final class Sizing {
                 (long) Math.ceil(share * cores(shrink) / LANE_LOAD),
                 1,
                 Math.min(machine.cores(), Overlay.MOST_LANES / 2));
+        long roomyBytes = Math.max(heapBytes + fleets * BASE_HEAP_BYTES, (long)
+                Math.min(LARGEST_CHOSEN_HEAP_BYTES, share * cores(shrink) * HEAP_BYTES_PER_CORE));
         return new Plan(
                 shrink,
                 hosts,
@@ -93,7 +98,7 @@ final class Sizing {
                         alone ? 1 : Math.max(1, Math.ceilDiv(census.boxes(), FULLY_RECORDED_BOXES))),
                 fleets,
                 Math.ceilDiv(lanes, Math.max(1, fleets)),
-                Math.min(heapBytes + fleets * BASE_HEAP_BYTES, (long) (MEMORY_SHARE * (double) machine.memoryBytes()))
+                Math.min(roomyBytes, (long) (MEMORY_SHARE * (double) machine.memoryBytes()))
                         / Math.max(1, fleets),
                 request.runId());
     }

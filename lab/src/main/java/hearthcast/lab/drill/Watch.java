@@ -22,6 +22,12 @@ final class Watch {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int MAX_CRASHES = 10;
 
+    /**
+     * Cold code counts its branches and calls in memory that all lanes share, which saturated 32 cores just as viewers
+     * began. Without the counts, warm code costs a quarter more. See journal/where-time-goes.md.
+     */
+    private static final int MOST_PROFILED_LANES = 8;
+
     private final DrillDir dir;
     private final HostServers servers;
     private final List<Child> fleets;
@@ -32,14 +38,12 @@ final class Watch {
         this.servers = servers;
         String heap = (plan.fleetHeapBytes() >> 20) + "m";
         // The first touch of a page is slow, above all in a virtual machine, so it happens before the drill.
-        List<String> flags =
-                new ArrayList<>(List.of("-XX:+UseZGC", "-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch"));
-        // Cold code counts its branches and calls in memory that every lane shares, which saturated the machine just as
-        // all
-        // viewers began. A real box runs without those counts too. See journal/one-queue.md.
-        flags.add("-XX:+UnlockDiagnosticVMOptions");
-        for (String counted : List.of("Branches", "Calls", "VirtualCalls", "InlinedCalls", "Checkcasts")) {
-            flags.add("-XX:-C1Profile" + counted);
+        List<String> flags = new ArrayList<>(List.of("-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch"));
+        if (plan.lanes() > MOST_PROFILED_LANES) {
+            flags.add("-XX:+UnlockDiagnosticVMOptions");
+            for (String counted : List.of("Branches", "Calls", "VirtualCalls", "InlinedCalls", "Checkcasts")) {
+                flags.add("-XX:-C1Profile" + counted);
+            }
         }
         fleets = IntStream.range(0, plan.fleets())
                 .mapToObj(index -> children.start(
