@@ -21,6 +21,7 @@ class JvmFlagsTest {
         "scheduler, Nothing, Shenandoah",
         "scheduler, Shenandoah, Z",
         "scheduler, Shenandoah|ZGC, G1",
+        "drill-fleet, Shenandoah, Z",
         "bench, Shenandoah, Z",
         "bench, ZGC, G1",
         "origin, Shenandoah|ZGC, G1",

@@ -98,8 +98,7 @@ final class Sizing {
                         alone ? 1 : Math.max(1, Math.ceilDiv(census.boxes(), FULLY_RECORDED_BOXES))),
                 fleets,
                 Math.ceilDiv(lanes, Math.max(1, fleets)),
-                Math.min(roomyBytes, (long) (MEMORY_SHARE * (double) machine.memoryBytes()))
-                        / Math.max(1, fleets),
+                Math.min(roomyBytes, (long) (MEMORY_SHARE * (double) machine.memoryBytes())) / Math.max(1, fleets),
                 request.runId());
     }
 

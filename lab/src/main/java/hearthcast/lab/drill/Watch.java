@@ -28,6 +28,9 @@ final class Watch {
      */
     private static final int MOST_PROFILED_LANES = 8;
 
+    /** Large segments make garbage fast, and a fleet's usual collector then stalled a busy machine's lanes for a second. */
+    private static final int LEAST_SHRINK_FOR_SHENANDOAH = 16;
+
     private final DrillDir dir;
     private final HostServers servers;
     private final List<Child> fleets;
@@ -39,6 +42,9 @@ final class Watch {
         String heap = (plan.fleetHeapBytes() >> 20) + "m";
         // The first touch of a page is slow, above all in a virtual machine, so it happens before the drill.
         List<String> flags = new ArrayList<>(List.of("-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch"));
+        if (plan.shrink() < LEAST_SHRINK_FOR_SHENANDOAH) {
+            flags.add("-XX:+UseZGC");
+        }
         if (plan.lanes() > MOST_PROFILED_LANES) {
             flags.add("-XX:+UnlockDiagnosticVMOptions");
             for (String counted : List.of("Branches", "Calls", "VirtualCalls", "InlinedCalls", "Checkcasts")) {

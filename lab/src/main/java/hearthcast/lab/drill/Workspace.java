@@ -17,7 +17,8 @@ import java.util.List;
 
 /** Readies a host's output folder. */
 final class Workspace {
-    private static final List<String> RESULTS = List.of("report.json", "report.html", "series.csv", "load.json", "logbook.json");
+    private static final List<String> RESULTS =
+            List.of("report.json", "report.html", "series.csv", "load.json", "logbook.json");
 
     private Workspace() {}
 

@@ -107,7 +107,9 @@ public final class Fleet {
     }
 
     private void report(FleetStatus.Stage stage) {
-        DrillDir.write(rig.dir().fleetStatus(index), new FleetStatus(stage, FleetStatus.Lag.NONE, Map.of(), Map.of(), Logbook.empty()));
+        DrillDir.write(
+                rig.dir().fleetStatus(index),
+                new FleetStatus(stage, FleetStatus.Lag.NONE, Map.of(), Map.of(), Logbook.empty()));
     }
 
     /** The host's homes are dealt round its lanes in turn, so each lane gets the same mix. */

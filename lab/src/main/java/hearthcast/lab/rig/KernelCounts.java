@@ -75,6 +75,8 @@ public final class KernelCounts {
     }
 
     private static long[] numbers(String line) {
-        return Arrays.stream(line.strip().split(" +")).mapToLong(Long::parseLong).toArray();
+        return Arrays.stream(line.strip().split(" +"))
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 }
