@@ -43,7 +43,11 @@ Each could have had a moment or a rule of its own. Instead it now runs all the t
 - **Names are only a hint.** A file is read if its last step and offset match a lost one's, without tokens, versions or a promise's prefix. Its checksum decides, and its hash where that is known.
 - **No file is given up for a failure,** only for a 404 or other bytes. Failed ones come again in a later pass, with the tokens of a later listing. The encoder is asked again only when a further key is missing.
 - **"Out of reach" is treated as lost,** which costs an upload and nothing else. The next audit calls it off.
-- **A publisher that holds its end back writes an index every segment.** Without that, a standby took it for dead after 5.5 s, waited its own 14 s for the same source, and was overtaken in turn. In `LostPastTest` the two had not ended after 40 s.
+- **A publisher that holds its end back writes an index every two segments,** and a standby that has only an end to add waits for three. Without that, a standby took it for dead after 5.5 s, waited its own 14 s for the same source, and was overtaken in turn. In `LostPastTest` the two had not ended after 40 s.
+
+Rereading the first version found two faults in it, each of which then failed a test. It wrote that index every segment, which also kept off a standby whose encoder ran on. And a map that travels in the index has a number on the index's track, so it was "mended" onto a lost index's key.
+
+Two variants of `WholeEventTest` that are not kept passed 16 stories each: one with calendars up to an hour apart, and one that deletes a quarter of the stored keys before each fault. On real processes, once: four segments that were deleted from both origins came back, and a standby 30 s slow on another encoder recorded all 59 moments, one of them twice.
 
 | Also closed, in `LostPastTest` | How |
 |---|---|
@@ -68,6 +72,12 @@ That decides how much of another encoder is recorded, and whether a channel coun
 The manual promises that a later run with a finished encoder replaces a recording that has gaps, or whose start 0.6.0 dropped. `Remake` was a second kind of publisher for that, with its own patience, and it exited with 0 when it gave up.
 It is gone. A rerun is now an ordinary start that lists its edition last, and fails as any start does. It still sends everything again. Mending in place was weighed and not built: it needs a rule for each kind of lack, and a rerun that died would leave the recording without its end.
 
+## Three things that were narrowed
+
+- **A message like ciphertext.** From 4 to 64 KiB, an answer is refused if it fits no whole packets and is also too small for its duration. Either alone would refuse a still picture or an ad in another container. Such answers switch the other rules off only once they are over a fifth of the rendition.
+- **A packager that is always late** lost an end with every file. Each file that grows though it had waited now adds a segment to the wait, up to three, or two under an MPD's clock. All rungs wait alike, or the ladder would fall apart. Players are that much later.
+- **One steering pathway.** Its server's answers cannot be signed, so the tag is left out with a notice. A steering file in a local package is still published.
+
 ## Two tests that failed under load
 
 - **`AutoStreamTest`, a 404.** The test was wrong. A newest file that is older than its playlist by a segment, and older than the file before it, is held back for a quarter of a segment. On a busy machine a second passed between ffmpeg and the playlist, and the test polled only once. It now always has an old file, and polls twice.
@@ -84,6 +94,7 @@ Six rungs of 2 s segments, in one process with the gateway. One run, on a machin
 | 259,290 | 128 KB | 1.2 KB | 101 KB | 526 MB | 5.7 s |
 
 The gateway sent the last playlist, of 2.2 MB, in 0.15 s. A takeover at that size took 22 s of CPU. At 49,890, 79% of an update went on reading the encoder's playlists, as it did before, and 9% on paging.
+Much of that was looking up the same tags and segments again. Keeping them took an update at 30,000 segments from 623 to 433 ms of CPU (one run each, on a loaded machine). Parsing is now 30% and writing the index 23%, so no one change would stop the growth.
 
 ## On real processes
 
@@ -105,7 +116,8 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
 - If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.
 - What an encoder no longer lists, and only lost disks had, stays lost.
-- A publisher that has never read an index, and finds none in reach, begins another programme: a standby after 30 s, and a plain start at once. So does a standby that lacks a page which only a dead publisher had.
+- A publisher that has never read an index, and finds none in reach, begins another programme: a standby after 30 s, and a plain start at once. So does a standby that lacks a page which only a dead publisher had; a plain start then fails. Waiting for good would keep the past and lose the rest. Splicing the two once the origin returns was not tried.
 - A lone origin whose calendar is set between an index and its successor misleads that. In DASH, two encoders' `availabilityStartTime` decide the seam.
+- Segments that a publisher was holding back for late growth when it died are left out by another encoder.
 - A rerun mends nothing of a recording that two encoders made.
 - An ended or abandoned channel that lacks a page gives way to a running encoder, but not to a finished one, since the page may only be out of reach.

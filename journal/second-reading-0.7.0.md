@@ -50,4 +50,5 @@ Those that only moved, follow an interface or gained assertions are left out.
 the stored fixtures; the new test runner. Test methods were compared one by one, but their shared set-up only in part. Figures from runs are their authors'.
 
 **Since then,** the deleted case has a stricter copy that holds ([reserving egress](reserving-egress.md#every-reply-on-a-homes-port)), `ClonesTest` draws as it did, `CloneStory` ages starts, and `revoke` waits for a removed scheduler.
-The arguments on an unknown origin, seven days and three blank disks were narrowed. No second reader has seen those changes.
+Both `HandoverTest` methods demand every segment of both encoders, under a slow calendar, and a rerun that dies and a recording of 0.6.0 have tests again ([pages](pages.md#a-rerun)).
+The arguments on an unknown origin, seven days, three blank disks, a message like ciphertext and late growth were narrowed. No second reader has seen those changes.

@@ -8,4 +8,4 @@
 
 **Fix.** The minute counts from the last segment that a finished encoder gave.
 
-**Test.** `RemakeTest.itOutwaitsASourceThatIsSlowButSound`, seen to fail first. The one after it guards the end of that patience.
+**Test.** `SlowRerunTest.itOutwaitsASourceThatIsSlowButSound`, seen to fail first. The one after it guards the end of that patience.

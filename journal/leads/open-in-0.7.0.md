@@ -1,7 +1,7 @@
 # Open in the designs of 0.7.0
 
 What their authors knew to be left, and what other readers found. All were models. None of those below has a test yet, and no independent tester has tried the designs on real processes.
-Readers found more in [pages](pages-in-0.7.0.md) and in [the changed tests](../second-reading-0.7.0.md).
+Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 ## Seen
 
@@ -11,10 +11,8 @@ Readers found more in [pages](pages-in-0.7.0.md) and in [the changed tests](../s
 | The delivery core | Downgrades rose in `homes-evening` (242 to 357) and `homes-outage` (1,181 to 1,423). One seed of `crowd-close` refused 25 in 100,000. |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
 | | One run got 503 for ten segments with the origin dead, which 0.6.0 played. It held with `--preheat`. Not traced. |
-| Pages | The publisher holds the whole event: 526 MB and 5.7 s of CPU an update at 259,000 segments, under load. 79% is reading the encoder's playlists. An MPD without a depth no longer slides. |
+| Pages | The publisher holds the whole event: 526 MB and 5.7 s of CPU an update at 259,000 segments, under load. That has since fallen by about 30%, and still grows with the event. An MPD without a depth no longer slides. |
 | | VLC and ffmpeg stay in the first period of an MPD that leapt. |
-| | `WholeEventTest` gave one 503 at a load near 600. |
-| | `Remake` is still there, for a rerun over a recording with gaps. |
 | Homes' reports | A slow origin is named and left, but 1 of 618 requests was refused, on a saturated machine. |
 
 ## From reading
@@ -23,5 +21,4 @@ Readers found more in [pages](pages-in-0.7.0.md) and in [the changed tests](../s
 - **Restores.** Values that 0.6.0 set have no stamps.
 - **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three, or an origin that stalls after its first frame.
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.
-- **Pages.** Segments that only lost disks had, and that the encoder no longer lists, stay listed and fail.
-- **Steering.** A playlist with one pathway keeps its steering server, whose clones can lead players elsewhere.
+- **Pages.** See [what is left](../pages.md#what-is-left).

@@ -675,6 +675,32 @@ class HandoverTest extends ChannelStage {
                         IntStream.rangeClosed(0, 40).mapToObj(n -> "a 900 " + n).toList());
     }
 
+    /** That release dropped the past at a leap, and kept its files for a while. */
+    @Test
+    void aRerunGivesItsStartToARecordingThatLeaptUnder060() throws Exception {
+        onAir(encoder, "top.m3u8", 2);
+        encoder.restart("b", 4);
+        for (int segment = 0; segment < 8; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        TitleIndex ended = index(current());
+        cluster.stored.put(
+                cluster.newest(0).get(TrackLayout.INDEX_TRACK),
+                ended.with(ended.playlists(), ended.files(), Map.of("leapt", ""), ended.pages())
+                        .toBytes());
+        encoder.window = 100;
+        encoder.segment(7, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+
+        beginARerun();
+        pass(10_000);
+
+        assertThat(contents())
+                .isEqualTo(IntStream.range(0, 8).mapToObj(n -> "b 900 " + n).toList());
+    }
+
     @Test
     void aRerunOutwaitsADeadRungOfLongSegments() throws Exception {
         leaveAGap();

@@ -219,11 +219,7 @@ class LostPastTest extends ChannelStage {
     @Test
     void anOutageOfTheSourceCostsNoFile() throws Exception {
         try (Cdn cdn = new Cdn()) {
-            AtomicBoolean refuses = serve(cdn);
-            fetcher(cdn, false);
-            air(1, 6);
-            loseTheMedia(refuses);
-            encoder.segment(6, HIGH, LOW);
+            AtomicBoolean refuses = loseWhatTheSourceRefuses(cdn);
             outlast(60_000);
 
             refuses.set(false);
@@ -236,11 +232,7 @@ class LostPastTest extends ChannelStage {
     @Test
     void anEndThatWaitsKeepsOffNoStandbyWhoseEncoderRuns() throws Exception {
         try (Cdn cdn = new Cdn()) {
-            AtomicBoolean refuses = serve(cdn);
-            fetcher(cdn, false);
-            air(1, 6);
-            loseTheMedia(refuses);
-            encoder.segment(6, HIGH, LOW);
+            loseWhatTheSourceRefuses(cdn);
             outlast(5_000);
             encoder.end(HIGH, LOW);
             pass(SEGMENT_MS);
@@ -259,11 +251,7 @@ class LostPastTest extends ChannelStage {
     void twoPublishersDoNotFightOverAnEndThatWaitsInVain(int heldMs) throws Exception {
         endAfterMs = heldMs;
         try (Cdn cdn = new Cdn()) {
-            AtomicBoolean refuses = serve(cdn);
-            fetcher(cdn, false);
-            air(1, 6);
-            loseTheMedia(refuses);
-            encoder.segment(6, HIGH, LOW);
+            loseWhatTheSourceRefuses(cdn);
             outlast(5_000);
             fetcher(cdn, true);
             air(7, 9);
@@ -370,10 +358,15 @@ class LostPastTest extends ChannelStage {
         pass(SEGMENT_MS);
     }
 
-    private void loseTheMedia(AtomicBoolean refuses) {
+    private AtomicBoolean loseWhatTheSourceRefuses(Cdn cdn) throws IOException {
+        AtomicBoolean refuses = serve(cdn);
+        fetcher(cdn, false);
+        air(1, 6);
         refuses.set(true);
         cluster.stored.keySet().removeIf(LostPastTest::isMedia);
         cluster.crashedUnder = 0;
+        encoder.segment(6, HIGH, LOW);
+        return refuses;
     }
 
     private static boolean isMedia(long key) {
