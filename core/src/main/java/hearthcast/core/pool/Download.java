@@ -88,6 +88,7 @@ public abstract class Download {
 
     private final long wanted;
     private final List<Range> ranges = new ArrayList<>(4);
+    private final Crossing crossing;
     private double chunkBytes;
     private long verified;
 
@@ -132,6 +133,7 @@ public abstract class Download {
         wanted = pool.sliver() >= 0
                 ? Sliver.pieces(pool.sliver())
                 : Pieces.ofChunks(pool.reel.chunks(rung, pool.stripe));
+        crossing = new Crossing(home, this, ranges);
         decodes = wanted == Pieces.CHUNKS;
         chunkBytes = pool.reel.bytes(rung) / Chunks.COUNT;
     }
@@ -175,6 +177,11 @@ public abstract class Download {
     }
 
     protected boolean isAwaited() {
+        return false;
+    }
+
+    /** Whether something cheaper could still stand in for it. */
+    protected boolean isOptional() {
         return false;
     }
 
@@ -410,6 +417,21 @@ public abstract class Download {
         return ranges.getLast().isForsaken();
     }
 
+    /** Whether it is finding out if the link from other regions has room for it. */
+    public final boolean isProbingLink() {
+        return crossing.isProbing();
+    }
+
+    /** Whether that link had room. */
+    public final boolean wasAdmitted() {
+        return crossing.isAdmitted();
+    }
+
+    /** Whether it had none. */
+    public final boolean wasTurnedBack() {
+        return crossing.wasTurnedBack();
+    }
+
     /** How often it has bid for a lease. */
     public final int dials() {
         return dials;
@@ -521,6 +543,7 @@ public abstract class Download {
                 later |= range.hasBegun() ? Pieces.mask(next, end) : 0;
             }
         }
+        crossing.review(nowUs).forEach(this::close);
     }
 
     final void onEnd(Range range, Transfer.End how) {
@@ -531,6 +554,7 @@ public abstract class Download {
             onOriginEnd(range, how, now);
         } else if (how == Transfer.End.COMPLETE) {
             box.onDelivered();
+            crossing.onDelivered(range);
             onTried(false);
         } else if (how == Transfer.End.CORRUPT) {
             home.count(HomeCounter.SOURCES_CORRUPT);
@@ -775,7 +799,7 @@ public abstract class Download {
         double leastBytesPerS = chunkBytes * 1e6 / Math.clamp((dueUs - nowUs) * 7 / 10, 200_000, 4_000_000);
         int most = rank(nowUs).isAbove(Rank.COPY) ? MOST_SLOTS : MOST_SOURCES;
         return !awaitsPush && ranges.size() < MOST_SOURCES && home.line.transfers() < most
-                ? pool.choose(rung, sequence, pieces, rank(nowUs), leastBytesPerS, nowUs)
+                ? pool.choose(rung, sequence, pieces, rank(nowUs), leastBytesPerS, crossing.isOpen(leastBytesPerS, nowUs), nowUs)
                 : null;
     }
 

@@ -45,6 +45,7 @@ final class Link {
     /** Whether homes behind symmetric routers may depend on it. */
     final boolean scarce;
 
+    final double advertisedBytesPerS;
     final long endUs;
     final Prover prover = new Prover();
 
@@ -66,7 +67,6 @@ final class Link {
     private final Key key;
     private final long shard;
     private final Way way;
-    private final double advertisedBytesPerS;
     private final int[] held;
 
     /** For each rung, the pieces that it has of every segment of a run. */

@@ -22,12 +22,16 @@ final class Neighbours {
     /** Readings further apart than this say nothing of each other. */
     private static final long IN_A_ROW_US = 60_000_000;
 
+    /** How long a link that has turned a download back is crossed with care. */
+    private static final long TIGHT_US = 30_000_000;
+
     private final Set<Long> slowFarBoxes = new HashSet<>(0);
     private long roundTripUs = 80_000;
     private boolean timed;
     private double realShare = 1;
     private double farBytesPerS;
     private long farUs = Times.LONG_AGO;
+    private long tightUs = Times.LONG_AGO;
 
     long roundTripUs() {
         return roundTripUs;
@@ -69,6 +73,15 @@ final class Neighbours {
     /** Whether it was the link that held other regions' boxes back, when they were last used. */
     boolean isLinkFull() {
         return slowFarBoxes.size() >= FULL_LINK_BOXES;
+    }
+
+    /** See {@link Crossing}. */
+    void onLinkTight(long nowUs) {
+        tightUs = nowUs;
+    }
+
+    boolean isLinkTight(long nowUs) {
+        return nowUs - tightUs < TIGHT_US;
     }
 
     /** Unlimited unless it was measured within this time. */

@@ -64,12 +64,13 @@ public final class Pool {
     /** Grants are replaced between one and two times this long before they end, so that a crowd's asks spread out. */
     private static final long RENEW_US = 10_000_000;
 
-    /** Another region's box is drawn this much less often, and for what can wait only if it gives this share of the rung. */
+    /** Another region's box is drawn this much less often. */
     private static final double FAR_WEIGHT = 0.05;
 
-    private static final double FAR_LEAST_SHARE = 0.15;
-    /** A dear rung that crawls over a full link only keeps the box's slot from its own neighbours, however urgent it is. */
-    private static final double FULL_LINK_LEAST_SHARE = 0.5;
+    /** A viewer draws a run's box this much less often for each time in a row that it was full, up to so many. */
+    private static final double BUSY_WEIGHT = 1.0 / 3;
+
+    private static final int MOST_BUSY = 4;
 
     /** A box that fills the line alone spares the others' slots, and is drawn this much more often. */
     private static final double AMPLE_WEIGHT = 4;
@@ -802,12 +803,7 @@ public final class Pool {
      * if no box of the home's own ISP is.
      */
     @Nullable
-    Link choose(int rung, int number, long pieces, Rank rank, double leastBytesPerS, long nowUs) {
-        double farShare = home.neighbours.isLinkFull() && !reel.isCheap()
-                ? FULL_LINK_LEAST_SHARE
-                : Rank.NEEDED.isAbove(rank) ? FAR_LEAST_SHARE : 0;
-        double farLeast = Math.max(leastBytesPerS, farShare * reel.bytesPerS(rung));
-        boolean farWillDo = home.neighbours.farBytesPerS(Neighbours.SPEED_VALID_US, nowUs) >= farLeast;
+    Link choose(int rung, int number, long pieces, Rank rank, double leastBytesPerS, boolean farWillDo, long nowUs) {
         Link best = null;
         double bestDraw = 0;
         for (Link link : links) {
@@ -818,6 +814,7 @@ public final class Pool {
                         * (link.bytesPerS() >= home.line.bytesPerS() ? AMPLE_WEIGHT : 1)
                         * (link.far ? FAR_WEIGHT : 1)
                         * (link.scarce ? SCARCE_WEIGHT : 1)
+                        * (home.forCopy || reel.isLive() ? 1 : StrictMath.pow(BUSY_WEIGHT, Math.min(MOST_BUSY, link.busy)))
                         / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
                 if (best == null || (link.outsider == best.outsider ? draw > bestDraw : best.outsider)) {

@@ -180,7 +180,11 @@ final class Fetch extends Download {
     }
 
     boolean isHindered() {
-        return turnedAway() >= HINDERED;
+        return turnedAway() >= HINDERED || wasTurnedBack();
+    }
+
+    boolean isWellBegun() {
+        return heldBytes() >= BEGUN_SHARE * bytes();
     }
 
     boolean isUrgent(long nowUs) {
@@ -222,7 +226,7 @@ final class Fetch extends Download {
         if (must) {
             return (long) (1e6 * home.line.seconds(missingBytes()));
         }
-        return requested && heldBytes() < BEGUN_SHARE * bytes() ? -GIVES_WAY_US : 0;
+        return requested && !isWellBegun() ? -GIVES_WAY_US : 0;
     }
 
     @Override
@@ -279,6 +283,11 @@ final class Fetch extends Download {
     }
 
     @Override
+    protected boolean isOptional() {
+        return !must && rung > 0;
+    }
+
+    @Override
     protected boolean isAwaited() {
         return requested;
     }
@@ -331,6 +340,7 @@ final class Fetch extends Download {
         }
         return late
                 || eager
+                || (requested && !must && !live && steering.isTroubled())
                 || isBack()
                 || waitedUs > leftUs / 3
                 || (holders() == 0 && (!live || leftUs < URGENT_US || requested));
@@ -342,7 +352,8 @@ final class Fetch extends Download {
         stuck += pool.isConnecting() ? 0 : 1;
         // A live segment that no relay has yet is no reason to look for more of them.
         boolean matters = !pool.reel.isLive() || holders() > 0 || (must && isUrgent(nowUs));
-        boolean allFull = must && rung > 0 && busy >= 2 && holders() < MANY_HOLDERS && waitedUs > ALL_FULL_US;
+        boolean presses = must || (requested && steering.mostlyWins());
+        boolean allFull = presses && rung > 0 && busy >= 2 && holders() < MANY_HOLDERS && waitedUs > ALL_FULL_US;
         boolean starved = leftUs < 2 * URGENT_US && waitedUs > Math.max(200_000, leftUs / (must ? 8 : 3));
         boolean unheld = !pool.reel.isLive() && holders() == 0 && !pool.isGrowing() && waitedUs > UNHELD_US;
         if (matters && (allFull || starved || unheld)) {

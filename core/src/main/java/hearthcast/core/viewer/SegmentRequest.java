@@ -15,6 +15,14 @@ final class SegmentRequest {
     /** A segment that takes the line more than this share of its time is bound by the line. */
     private static final double LINE_BOUND_SHARE = 0.5;
 
+    /** With less time than this, a try that has hardly begun would seldom finish. */
+    private static final long LAST_START_US = 1_500_000;
+
+    /** A try is on course if so many times its present speed would do. Its last chance to insure is this share of the reserve. */
+    private static final double ON_COURSE = 1.3;
+
+    private static final double LAST_CHANCE_SHARE = 0.8;
+
     final int sequence;
     final Pool pool;
     long dueUs;
@@ -330,6 +338,11 @@ final class SegmentRequest {
                 && upper.paceUs() > 4.0 * (double) leftUs
                 && etaUs > dueUs
                 && leftUs < steering.allowedUs() + pool.reel.periodUs();
+        // On a link that others wait for, insurance takes their room. So a try that is on course waits for its last chance.
+        tooEarly |= !scarce
+                && upper.wasAdmitted()
+                && leftUs > LAST_CHANCE_SHARE * (double) reserveUs
+                && upper.missingBytes() < ON_COURSE * upper.expectedBytesPerS() * (double) leftUs / 1e6;
         long slackUs = Math.min(reserveUs, leftUs * 6 / 10);
         if (low == null
                 && !scarce
@@ -352,10 +365,20 @@ final class SegmentRequest {
         boolean tooLong = leftUs < fromUs
                 && upper.missingBytes() > home.line.bytesPerS() * (double) leftUs / 1e6
                 && upper.activeUs > 400_000;
-        if (low != null && (hopeless || tooLong)) {
+        if (low != null && ((hopeless && !mayYetBegin(upper, leftUs)) || tooLong)) {
             steering.giveUp(upper);
             take(0);
         }
+    }
+
+    /** A try that waits for a slot costs nothing, and its pace so far says nothing of what it will do with one. */
+    private boolean mayYetBegin(Fetch upper, long leftUs) {
+        return requester != null
+                && steering.mostlyWins()
+                && !upper.wasTurnedBack()
+                && upper.holders() > 0
+                && !upper.isWellBegun()
+                && leftUs > Math.max(LAST_START_US, 2e6 * home.line.seconds(upper.missingBytes()));
     }
 
     /** Where the line is the limit, a second fetch would only slow the first. At the last moment, the one with less to come is taken. */
