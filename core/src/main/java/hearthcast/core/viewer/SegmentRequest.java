@@ -374,6 +374,7 @@ final class SegmentRequest {
     /** A try that waits for a slot costs nothing, and its pace so far says nothing of what it will do with one. */
     private boolean mayYetBegin(Fetch upper, long leftUs) {
         return requester != null
+                && (!upper.isLeased() || holds(0))
                 && steering.mostlyWins()
                 && !upper.wasTurnedBack()
                 && upper.holders() > 0
