@@ -43,7 +43,13 @@ public enum Measure {
     /** Requests for a live title, and those of them that were played on the top rung and below it. */
     LIVE_REQUESTS,
     LIVE_ON_TOP,
-    LIVE_DOWNGRADED;
+    LIVE_DOWNGRADED,
+    /** Stays on one title with a scored request, and those with a scored refusal. */
+    VIEWINGS,
+    SPOILED_VIEWINGS,
+    /** Changes of rung within viewings, and the length of all that was played. */
+    SWITCHES,
+    PLAYED_MS;
 
     /** What a sound core never does. */
     public static final List<Measure> BREACHES =

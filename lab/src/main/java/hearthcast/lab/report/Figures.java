@@ -74,6 +74,9 @@ final class Figures {
         json.put("live_requests", live);
         json.put("live_refused_per_100k", ratio((live - lowered - measured(Measure.LIVE_ON_TOP)) * PER_100K, live));
         json.put("live_downgraded_per_100k", ratio(lowered * PER_100K, live));
+        long viewings = measured(Measure.VIEWINGS);
+        json.put("clean_viewing_share", ratio((double) (viewings - measured(Measure.SPOILED_VIEWINGS)), viewings));
+        json.put("switches_per_minute", ratio(measured(Measure.SWITCHES) * 60_000.0, measured(Measure.PLAYED_MS)));
     }
 
     private double worstWindow(int region) {

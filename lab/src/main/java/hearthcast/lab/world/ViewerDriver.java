@@ -55,6 +55,7 @@ public final class ViewerDriver {
     /** Null unless it plays a live title in parts. */
     private final @Nullable LiveShow inParts;
 
+    private Stay stay;
     private @Nullable Viewer known;
     private @Nullable Reloads reloads;
     /** The gateway's steering, for the title that an HLS viewer is in. */
@@ -69,6 +70,7 @@ public final class ViewerDriver {
         id = world.id(home);
         region = world.region(home);
         meter = new ViewerMeter(world, region, recorder, stage);
+        stay = new Stay(recorder, region, world.scenario().warmupUs());
         LiveShow live =
                 world.programme().isLive(viewing.segment()) ? world.programme().liveTitle(viewing.segment()) : null;
         inParts = live != null && live.hasParts() ? live : null;
@@ -178,6 +180,7 @@ public final class ViewerDriver {
     private void advance() {
         long dueUs = viewing.dueUs();
         viewing.advance();
+        stay = viewing.startup() ? new Stay(recorder, region, world.scenario().warmupUs()) : stay;
         if (viewing.dueUs() == Long.MAX_VALUE) {
             boolean stays = viewing.leavesUs() == world.scenario().durationUs();
             stage.urgentlyAt(
@@ -200,6 +203,7 @@ public final class ViewerDriver {
         private final long dueUs = viewing.dueUs();
         private final boolean startup = viewing.startup();
         private final long askedUs = stage.nowUs();
+        private final Stay during = stay;
         private final long asked;
         private final boolean isAwaited;
         /** Null for a viewer that is not steered. */
@@ -248,6 +252,7 @@ public final class ViewerDriver {
         public void onRefused(Refusal reason, int retryAfterMs) {
             stage.onAnswered(dueUs, startup, Track.NONE);
             recorder.refused(number, stage.nowUs(), reason);
+            during.onRefused(dueUs);
             end(allowedUs());
         }
 
@@ -274,6 +279,7 @@ public final class ViewerDriver {
             Track track = track(segment);
             recorder.manifest(SegmentKey.title(segment), SegmentKey.sequence(segment), track.kbps(), publishedHash);
             recorder.played(number, nowUs, track.kbps(), playedHash);
+            during.onPlayed(dueUs, track.kbps(), track.segmentMs());
             countIfLive(SegmentKey.track(segment) == 0 ? Measure.LIVE_ON_TOP : Measure.LIVE_DOWNGRADED);
             recorder.count(Measure.PLAYED_BYTES, region, dueUs, track.segmentBytes());
             meter.onPlayed(track.segmentBytes(), dueUs);
