@@ -799,7 +799,14 @@ public abstract class Download {
         double leastBytesPerS = chunkBytes * 1e6 / Math.clamp((dueUs - nowUs) * 7 / 10, 200_000, 4_000_000);
         int most = rank(nowUs).isAbove(Rank.COPY) ? MOST_SLOTS : MOST_SOURCES;
         return !awaitsPush && ranges.size() < MOST_SOURCES && home.line.transfers() < most
-                ? pool.choose(rung, sequence, pieces, rank(nowUs), leastBytesPerS, crossing.isOpen(leastBytesPerS, nowUs), nowUs)
+                ? pool.choose(
+                        rung,
+                        sequence,
+                        pieces,
+                        rank(nowUs),
+                        leastBytesPerS,
+                        crossing.isOpen(leastBytesPerS, nowUs),
+                        nowUs)
                 : null;
     }
 

@@ -814,7 +814,9 @@ public final class Pool {
                         * (link.bytesPerS() >= home.line.bytesPerS() ? AMPLE_WEIGHT : 1)
                         * (link.far ? FAR_WEIGHT : 1)
                         * (link.scarce ? SCARCE_WEIGHT : 1)
-                        * (home.forCopy || reel.isLive() ? 1 : StrictMath.pow(BUSY_WEIGHT, Math.min(MOST_BUSY, link.busy)))
+                        * (home.forCopy || reel.isLive()
+                                ? 1
+                                : StrictMath.pow(BUSY_WEIGHT, Math.min(MOST_BUSY, link.busy)))
                         / (1 + 4 * link.faults);
                 double draw = weight / home.random().nextExponential();
                 if (best == null || (link.outsider == best.outsider ? draw > bestDraw : best.outsider)) {

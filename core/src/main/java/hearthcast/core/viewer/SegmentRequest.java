@@ -338,7 +338,8 @@ final class SegmentRequest {
                 && upper.paceUs() > 4.0 * (double) leftUs
                 && etaUs > dueUs
                 && leftUs < steering.allowedUs() + pool.reel.periodUs();
-        // On a link that others wait for, insurance takes their room. So a try that is on course waits for its last chance.
+        // On a link that others wait for, insurance takes their room. So a try that is on course waits for its last
+        // chance.
         tooEarly |= !scarce
                 && upper.wasAdmitted()
                 && leftUs > LAST_CHANCE_SHARE * (double) reserveUs
