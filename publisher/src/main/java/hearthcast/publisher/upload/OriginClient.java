@@ -212,7 +212,7 @@ public final class OriginClient implements AutoCloseable {
         try {
             put(
                     signed,
-                    "&listed=1&retired=" + retired + query,
+                    "&listed=1&title=" + titleOf(signed) + "&retired=" + retired + query,
                     _ -> {},
                     false,
                     call -> calls.onAny(titleOf(signed), OriginCalls.SLOW_WRITE, call));

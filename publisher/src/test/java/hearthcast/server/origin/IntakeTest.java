@@ -33,7 +33,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More uploads at once than an origin has heap for. */
 class IntakeTest {
@@ -79,9 +78,6 @@ class IntakeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "all live uploads wait in one line, so every channel falls behind",
-            withExceptions = AssertionError.class)
     void aChannelThatWasKeepingUpDoesNotWaitBehindTheExcess(@TempDir Path folder) throws Exception {
         ClusterDir cluster = NewCluster.init(folder, TestCluster.builder().build());
         Server origin = cluster.spec().origins().getFirst();

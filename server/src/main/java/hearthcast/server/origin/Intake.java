@@ -36,9 +36,9 @@ public final class Intake {
     private static final int ANSWER_BYTES_PER_BYTE = 64 << 10;
 
     private final int roomKib;
-    private final Semaphore liveUploads;
+    private final LiveRoom liveUploads;
     private final Semaphore uploads;
-    private final Semaphore handed;
+    private final LiveRoom handed;
     private final Semaphore parts;
     private final Semaphore copies;
     private final Semaphore answers;
@@ -46,9 +46,9 @@ public final class Intake {
 
     Intake(long heapBytes) {
         roomKib = Math.clamp(heapBytes / HEAP_PER_ROOM >> 10, 1, Integer.MAX_VALUE);
-        liveUploads = new Semaphore(roomKib, true);
+        liveUploads = new LiveRoom(roomKib);
         uploads = new Semaphore(roomKib, true);
-        handed = new Semaphore(roomKib, true);
+        handed = new LiveRoom(roomKib);
         parts = new Semaphore(roomKib, true);
         copies = new Semaphore(roomKib, true);
         liveAnswers = new Semaphore(roomKib, true);
@@ -56,7 +56,7 @@ public final class Intake {
     }
 
     Runnable upload(AdminRequest request, long bodyBytes) throws IOException, InterruptedException {
-        return enter(request.optional("listed") == null ? uploads : liveUploads, bodyBytes);
+        return request.optional("listed") == null ? enter(uploads, bodyBytes) : enter(liveUploads, request, bodyBytes);
     }
 
     /** The last slice brings the whole upload with it. */
@@ -68,7 +68,7 @@ public final class Intake {
 
     /** For a live upload that another origin has handed over, which keeps its room there meanwhile. */
     Runnable handed(AdminRequest request, long bodyBytes) throws IOException, InterruptedException {
-        return enter(handed, bodyBytes);
+        return enter(handed, request, bodyBytes);
     }
 
     /** For live parts, which wait for nothing once they are in. */
@@ -93,9 +93,22 @@ public final class Intake {
         return () -> sent.complete(true);
     }
 
+    /** Publishers of 0.6.0 name no title, and go first. */
+    private Runnable enter(LiveRoom room, AdminRequest request, long bytes) throws IOException, InterruptedException {
+        int kib = kib(bytes);
+        if (!room.tryEnter(request.optional("title") == null ? -1 : request.number("title"), kib, LONGEST_WAIT)) {
+            throw new IOException(BUSY);
+        }
+        return () -> room.leave(kib);
+    }
+
     /** One that is larger than the room has it to itself. */
+    private int kib(long bytes) {
+        return Math.clamp(COPIES_OF_BODY * bytes >> 10, 1, roomKib);
+    }
+
     private Runnable enter(Semaphore room, long bytes) throws IOException, InterruptedException {
-        int kib = Math.clamp(COPIES_OF_BODY * bytes >> 10, 1, roomKib);
+        int kib = kib(bytes);
         if (!room.tryAcquire(kib, LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
             throw new IOException(BUSY);
         }

@@ -290,7 +290,7 @@ public final class OriginRoutes {
 
     /** If its keepers are all gone, the publisher goes on in a new edition, which has others. */
     private void handOver(int title, byte[] body, AdminRequest request) throws IOException {
-        String query = "?term=" + term(request)
+        String query = "?title=" + title + "&term=" + term(request)
                 + Stream.of("listed", "runs", "unbroken", "retired")
                         .filter(name -> request.optional(name) != null)
                         .map(name -> "&" + name + "=" + URLEncoder.encode(request.query(name), UTF_8))
