@@ -270,7 +270,9 @@ final class Segments {
         attendances.computeIfAbsent(name.segment, _ -> new Attendance()).waiters++;
         // A fetch that has outlasted its request must not keep the line from a player that has moved on.
         Map.copyOf(attendances).forEach((other, its) -> {
-            if (its.waiters == 0 && System.nanoTime() - its.leftNs > UNATTENDED.toNanos()) {
+            if (its.waiters == 0
+                    && (SegmentKey.rendition(other) == SegmentKey.rendition(name.segment)
+                            || System.nanoTime() - its.leftNs > UNATTENDED.toNanos())) {
                 abandon(other);
             }
         });

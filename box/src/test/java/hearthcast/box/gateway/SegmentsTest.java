@@ -70,6 +70,18 @@ class SegmentsTest implements SegmentFetcher {
         assertThat(deadlines).as("it is fetched anew").hasSize(2);
     }
 
+    @Test
+    void aFetchOutlastsItsRequestOnlyUntilItsPlayerHasMovedOn() throws Exception {
+        Patience brief = new Patience().within(Duration.ofSeconds(1));
+        segments.onShortage();
+        assertThatThrownBy(() -> segments.fetch(STUCK, ATTEMPT, brief, false, room, () -> {}))
+                .isInstanceOf(Unavailable.class);
+        assertThat(abandoned).isEmpty();
+
+        fetch(AT_HAND, ATTEMPT);
+        assertThat(abandoned).containsExactly(STUCK);
+    }
+
     private void hangUpOn(long segment, Runnable meanwhile) {
         assertThatThrownBy(() -> segments.fetch(segment, ATTEMPT, new Patience(), false, room, () -> {
                     meanwhile.run();
