@@ -197,6 +197,7 @@
     <field name="cells" id="4" type="int32"/>
     <field name="displace" id="5" type="uint8" description="Other shelves may be dropped to make room."/>
     <field name="seed" id="6" type="uint8" description="The origin may be asked."/>
+    <field name="awaited" id="7" type="uint8" description="A publisher waits for it, so it replaces the fill in hand. Shards of 0.6.0 end the message before this."/>
   </sbe:message>
   <sbe:message name="Unshelve" id="120" description="Tells a box to give up cells of a shelf, to make room for better ones.">
     <field name="term" id="1" type="int64"/>

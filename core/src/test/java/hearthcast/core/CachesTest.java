@@ -10,12 +10,16 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.StockDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How boxes' caches follow the catalogue. */
 class CachesTest {
@@ -26,9 +30,11 @@ class CachesTest {
     private final Stage stage = new Stage(SHARD_A);
     private final List<MemoryCache> caches = new ArrayList<>();
 
+    private final Shard shard;
+
     CachesTest() {
         stage.catalog = titles(1);
-        stage.shard(SHARD_A);
+        shard = stage.shard(SHARD_A);
         stage.transport.script = Scripted::flow;
     }
 
@@ -62,6 +68,29 @@ class CachesTest {
         stage.transport.originLacks = _ -> false;
         stage.runMs(60_000);
         assertThat(copies(lost)).isGreaterThanOrEqualTo(3);
+    }
+
+    /** Each copy of a title takes 13 s, and the library would take hours. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 24})
+    void aTitleThatAPublisherWaitsForGoesBeforeALibraryThatIsBeingCopied(int boxes) {
+        IntFunction<Catalog> library = count -> Catalog.of(IntStream.range(0, count)
+                .mapToObj(id -> new Title(id, "t" + id, titles(1).title(0).tracks(), false, 0, 0))
+                .toList());
+        stage.transport.script = transfer -> transfer.flow(500_000);
+        stage.origin(50_000_000);
+        stage.catalog = library.apply(300);
+        for (int serial = 1; serial <= boxes; serial++) {
+            lend(serial, new MemoryCache(), 1_000 * TITLE_BYTES);
+        }
+        stage.runMs(40_000);
+        stage.catalog = library.apply(301);
+
+        for (int second = 0; second < 40; second++) {
+            shard.preheat(300);
+            stage.runMs(1_000);
+        }
+        assertThat(shard.explainTitle(300).leastCopies()).isGreaterThanOrEqualTo(2);
     }
 
     @Test

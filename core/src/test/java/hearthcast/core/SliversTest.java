@@ -253,7 +253,11 @@ class SliversTest {
         ServerLink shard = new ServerLink(stage.env(SHARD_A), () -> Stage.KEYS);
         FillEncoder fill =
                 shard.begin(new FillEncoder()).term(stage.term(serial)).stampUs(stage.nowUs);
-        fill.shelf(Shelf.sliver(SHELF, sliver)).cells(1).displace((short) 0).seed((short) 0);
+        fill.shelf(Shelf.sliver(SHELF, sliver))
+                .cells(1)
+                .displace((short) 0)
+                .seed((short) 0)
+                .awaited((short) 0);
         shard.send(Stage.address(serial), Stage.id(serial), 0, fill);
 
         stage.runUntil(() -> cache.saved.containsKey(Shelf.sliver(SHELF, sliver)), 30_000);

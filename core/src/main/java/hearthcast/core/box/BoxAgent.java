@@ -151,7 +151,10 @@ public final class BoxAgent implements Source {
                     stock.shelves.onDigest(ack.digest());
                 }
             }
-            case FillDecoder.TEMPLATE_ID -> onFill(inbound.read(new FillDecoder()));
+            case FillDecoder.TEMPLATE_ID ->
+                onFill(
+                        inbound.read(new FillDecoder(), FillDecoder.awaitedEncodingOffset()),
+                        inbound.hasBlock(FillDecoder.BLOCK_LENGTH));
             case OrderDecoder.TEMPLATE_ID -> onOrder(inbound.read(new OrderDecoder()));
             case PublishedDecoder.TEMPLATE_ID ->
                 inbound.read(new PublishedDecoder()).edges().forEach(edge -> stock.copies.onPublished(edge.segment()));
@@ -162,9 +165,10 @@ public final class BoxAgent implements Source {
         return true;
     }
 
-    private void onFill(FillDecoder fill) {
+    private void onFill(FillDecoder fill, boolean isWhole) {
         if (isNew(fill.term(), fill.stampUs())) {
-            stock.filler.fill(fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0);
+            stock.filler.fill(
+                    fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0, isWhole && fill.awaited() != 0);
         }
     }
 

@@ -48,10 +48,12 @@ final class Filler {
         this.stock = stock;
     }
 
-    void fill(int ordered, int cells, boolean displace, boolean fromOrigin) {
-        if (shelf != Shelves.NONE) {
+    /** @param isAwaited whether it replaces the fill in hand, whose finished cells stay */
+    void fill(int ordered, int cells, boolean displace, boolean fromOrigin, boolean isAwaited) {
+        if (shelf != Shelves.NONE && !isAwaited) {
             return;
         }
+        drop();
         Catalog catalog = link.directory().catalog();
         cellsLeft = cells & Shelf.cells(ordered, catalog) & ~shelves.cells(ordered);
         if (shelves.makeRoom(ordered, cellsLeft, displace)
@@ -158,6 +160,11 @@ final class Filler {
     }
 
     private void stop() {
+        drop();
+        shelves.setFilling(false);
+    }
+
+    private void drop() {
         if (download != null) {
             copier.stop(download);
             download = null;
@@ -168,7 +175,6 @@ final class Filler {
         }
         segments.clear();
         shelf = Shelves.NONE;
-        shelves.setFilling(false);
     }
 
     private void closePool() {

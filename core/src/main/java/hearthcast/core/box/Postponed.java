@@ -102,8 +102,8 @@ public final class Postponed {
             return has(inbound.read(new NoticeDecoder()).permit().segment());
         } else if (type == OrderDecoder.TEMPLATE_ID && inbound.hasBlock(OrderDecoder.BLOCK_LENGTH)) {
             return has(inbound.read(new OrderDecoder()).segment());
-        } else if (type == FillDecoder.TEMPLATE_ID && inbound.hasBlock(FillDecoder.BLOCK_LENGTH)) {
-            FillDecoder fill = inbound.read(new FillDecoder());
+        } else if (type == FillDecoder.TEMPLATE_ID && inbound.hasBlock(FillDecoder.awaitedEncodingOffset())) {
+            FillDecoder fill = inbound.read(new FillDecoder(), FillDecoder.awaitedEncodingOffset());
             int shelf = fill.shelf();
             int cells = fill.cells();
             return catalog -> (cells & ~Shelf.cells(shelf, catalog)) == 0;

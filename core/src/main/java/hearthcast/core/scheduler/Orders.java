@@ -78,9 +78,14 @@ final class Orders {
         this.counters = counters;
     }
 
-    void fill(Member box, int shelf, int cells, boolean displace, boolean seed, long nowUs) {
+    void fill(Member box, int shelf, int cells, boolean displace, boolean seed, boolean awaited, long nowUs) {
         counters.increment(ShardCounter.FILLS);
-        link.begin(fill).term(box.term).stampUs(stamp(nowUs)).shelf(shelf).cells(cells);
+        link.begin(fill)
+                .term(box.term)
+                .stampUs(stamp(nowUs))
+                .shelf(shelf)
+                .cells(cells)
+                .awaited((short) (awaited ? 1 : 0));
         send(box, fill.displace((short) (displace ? 1 : 0)).seed((short) (seed ? 1 : 0)));
     }
 

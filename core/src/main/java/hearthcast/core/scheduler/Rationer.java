@@ -42,6 +42,11 @@ final class Rationer {
 
         /** The shelf's claimant now has room, and should be offered it again soon. */
         void onRoom(int shelf);
+
+        /** Whether these cells may replace the fill that the box has in hand. */
+        default boolean mayInterrupt(Member box, int at, int cells) {
+            return false;
+        }
     }
 
     /** Cells of one shelf that a box is to copy. */
@@ -114,7 +119,10 @@ final class Rationer {
         List<Fill> offers = new ArrayList<>(OFFERS);
         for (int nth = 0; nth < OFFERS; nth++) {
             Member box = claim != null && isReady && nth == 0 ? end(claim) : roster.anyOne(random);
-            if (box != null && box.claim == null && suits(plan, box, isSeed, nowUs)) {
+            if (box != null
+                    && box.claim == null
+                    && (box.fillingUntilUs <= nowUs || (nth == OFFERS - 1 && listener.mayInterrupt(box, at, cells)))
+                    && suits(plan, box, isSeed, nowUs)) {
                 offers.add(new Fill(box, isSeed ? cells : copyWorth.withinReach(box, cells)));
             }
         }
@@ -128,10 +136,7 @@ final class Rationer {
     }
 
     private boolean suits(ShelfPlan plan, Member box, boolean isSeed, long nowUs) {
-        return roster.isUsable(box, nowUs)
-                && box.fillingUntilUs <= nowUs
-                && box.shelves < Shelf.MAX_PER_BOX
-                && plan.suits(box, isSeed, roster.size());
+        return roster.isUsable(box, nowUs) && box.shelves < Shelf.MAX_PER_BOX && plan.suits(box, isSeed, roster.size());
     }
 
     private @Nullable Fill choose(ShelfPlan plan, int at, Member box, int offered, double leastSpared) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Of all the shards that keep a shelf, in all regions, one seeds it from the origin. The others copy from that one's boxes.
  *
  * <p>An ISP with room for a copy of a shelf is then looked at as if it were the whole shard, so that its viewers need no other.
+ *
+ * <p>A title that a publisher is waiting for goes first. It may take boxes from other fills, and nothing else begins to be
+ * seeded while it is.
  */
 final class Replicator implements Rationer.Listener {
     private static final int SHELVES_PER_TICK = 32;
@@ -99,12 +102,19 @@ final class Replicator implements Rationer.Listener {
     /** A shard that rations goes on until it has so many times the room at which it began, so that it does not swing. */
     private static final double RELIEF = 1.25;
 
+    private static final long PREHEAT_EVERY_US = 200_000;
+
+    /** What a publisher waits for. */
+    private static final int PREHEAT_COPIES = 2;
+
     /** What the replicator remembers about one shelf. */
     private static final class Progress {
         final List<Fill> fills = new ArrayList<>(0);
 
         @Nullable
         Member seeder;
+
+        int seederCells;
 
         long missingSinceUs = -1;
         int missingTier = Shelf.TIERS;
@@ -127,6 +137,10 @@ final class Replicator implements Rationer.Listener {
     private final Orders orders;
     private final IntArrayQueue urgent = new IntArrayQueue();
     private final List<Member> seeders = new ArrayList<>();
+    private final Preheats preheats = new Preheats();
+
+    /** The boxes that are copying a title that a publisher waits for. */
+    private final List<Member> preheating = new ArrayList<>();
 
     /** For each tier, how many shelves that are seeded here have it as their lowest that nobody holds. */
     private final int[] missingByTier = new int[Shelf.TIERS + 1];
@@ -138,6 +152,7 @@ final class Replicator implements Rationer.Listener {
     private double topUps;
     private int cursor;
     private long orderedUs;
+    private long preheatedUs = Times.LONG_AGO;
     private boolean watched;
     private long nowUs;
     private boolean cold;
@@ -165,6 +180,10 @@ final class Replicator implements Rationer.Listener {
 
     ShelfPlan plan() {
         return plan;
+    }
+
+    void preheat(int title, long atUs) {
+        preheats.onWish(title, atUs);
     }
 
     /** Shelves with new cells are visited first. */
@@ -212,6 +231,11 @@ final class Replicator implements Rationer.Listener {
                 LEAST_COPIES,
                 topUps + Math.max(LEAST_TOP_UPS_PER_S, roster.size() * TOP_UPS_PER_BOX_S) * (double) elapsedUs / 1e6);
         seeders.removeIf(this::hasFinished);
+        preheating.removeIf(this::hasFinished);
+        if (nowUs - preheatedUs >= PREHEAT_EVERY_US) {
+            preheatedUs = nowUs;
+            Arrays.stream(preheats.places(plan, nowUs)).forEach(this::visit);
+        }
         int shelves = nowUs - orderedUs < IDLE_AFTER_US ? SHELVES_PER_TICK : IDLE_SHELVES_PER_TICK;
         int holders = HOLDERS_PER_TICK;
         for (int left = Math.min(urgent.size(), shelves); left > 0 && holders > HOLDERS_PER_TICK / 3; left--) {
@@ -257,6 +281,11 @@ final class Replicator implements Rationer.Listener {
         if (at >= 0) {
             hasten(at);
         }
+    }
+
+    @Override
+    public boolean mayInterrupt(Member box, int at, int cells) {
+        return isAwaited(at, cells) && !preheating.contains(box);
     }
 
     /** Returns about how many holders it looked at. */
@@ -313,7 +342,16 @@ final class Replicator implements Rationer.Listener {
 
     /** Returns whether the shelf got a copy that was pressing, and so may need more. */
     private boolean ration(int at, Progress shelf) {
-        if (fills < 1 || isFilledEnough(FILLING)) {
+        int awaited = rationer.present() & preheats.cells(plan.shelves[at]);
+        for (int title = 0; title < Shelf.TITLES && awaited != 0; title++) {
+            awaited &=
+                    survey.copies(title) + filling(shelf, title, null) < PREHEAT_COPIES ? -1 : ~Shelf.titleCells(title);
+        }
+        Fill first = awaited == 0 || fills < 1 ? null : rationer.offer(plan, at, awaited, shelf.fills, false, 0, nowUs);
+        if (first != null) {
+            shelf.fills.add(send(first, at, false, roster.table().hasMarks()));
+            return true;
+        } else if (fills < 1 || isFilledEnough(FILLING)) {
             return false;
         }
         boolean isTopUp = isQuiet() && topUps >= 1 && !isFilledEnough(FILLING / 2);
@@ -332,13 +370,16 @@ final class Replicator implements Rationer.Listener {
 
     /** A lowest rung may displace other shelves, in case the box has not made the room that it was told to. */
     private @Nullable Fill seedRationed(int at, int cells, boolean fromOrigin) {
-        Fill fill = rationer.offer(plan, at, cells, List.of(), true, cold || isQuiet() ? 0 : PRESSING_HARM, nowUs);
+        double leastSpared = cold || isQuiet() || isAwaited(at, cells) ? 0 : PRESSING_HARM;
+        Fill fill = rationer.offer(plan, at, cells, List.of(), true, leastSpared, nowUs);
         return fill == null ? null : send(fill, at, (cells & Shelf.tierCells(0)) != 0, fromOrigin);
     }
 
     /** Returns whether some cell is on no box. */
     private boolean seed(int at, Progress shelf) {
         int absent = plan.seeded(at, seedsMiddles(), audience) & ~survey.present;
+        boolean isAwaited = (absent & preheats.cells(plan.shelves[at])) != 0;
+        absent &= isAwaited ? preheats.cells(plan.shelves[at]) : -1;
         // Middle rungs that nobody needs come last.
         int needed = absent & plan.seeded(at, false, audience);
         int missing = needed != 0 ? needed : absent;
@@ -356,13 +397,15 @@ final class Replicator implements Rationer.Listener {
         missingByTier[shelf.seedingTier]--;
         shelf.seedingTier = fromOrigin ? tier : Shelf.TIERS;
         missingByTier[shelf.seedingTier]++;
-        if (missing == 0 || fills < 1 || shelf.seeder != null || isFilledEnough(FILLING)) {
+        boolean isSeeded = shelf.seeder != null && (!isAwaited || (shelf.seederCells & absent) != 0);
+        if (missing == 0 || fills < 1 || isSeeded || (!isAwaited && isFilledEnough(FILLING))) {
             return missing != 0;
         }
         int wanted = Survey.ofTitles(missing) & plan.cells[at] & (missing | survey.present);
         for (int other = 0; other < Shelf.TIERS; other++) {
             // A shelf gets its lowest rungs first. While the cap is precious, all do before any gets the next.
             boolean waits = cold
+                    && !isAwaited
                     && fromOrigin
                     && other < tier
                     && missingByTier[other] > 0
@@ -371,14 +414,21 @@ final class Replicator implements Rationer.Listener {
         }
         int title = Integer.numberOfTrailingZeros(missing & Shelf.tierCells(tier)) / Shelf.TIERS;
         wanted &= cold ? Shelf.titleCells(title) : -1;
-        if (wanted != 0 && (!fromOrigin || seeders.size() < LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER)) {
+        int mostSeeders = LEAST_SEEDERS + census.boxes() / BOXES_PER_SEEDER;
+        boolean hasTurn = isAwaited
+                ? preheating.size() < mostSeeders
+                : seeders.size() < mostSeeders && Collections.disjoint(seeders, preheating);
+        if (wanted != 0 && (!fromOrigin || hasTurn)) {
             Fill fill = scarce
                     ? seedRationed(at, wanted & missing, fromOrigin)
                     : order(survey.idle(title), at, title, wanted, true, fromOrigin);
             fill = fill == null && !scarce ? recruit(null, at, title, wanted, true, fromOrigin) : fill;
-            shelf.seeder = fill == null ? null : fill.box();
-            if (shelf.seeder != null && fromOrigin) {
-                seeders.add(shelf.seeder);
+            if (fill != null) {
+                shelf.seeder = fill.box();
+                shelf.seederCells = fill.cells();
+                if (fromOrigin) {
+                    seeders.add(fill.box());
+                }
             }
         }
         return true;
@@ -416,13 +466,16 @@ final class Replicator implements Rationer.Listener {
                             && !isp.isWalled
                             && census.filling() >= Math.max(LEAST_COPIES, DISPLACING * census.boxes()));
             boolean mayDisplace = !isFilledEnough(DISPLACING);
+            boolean isAwaited = isp == null && isAwaited(at, cells) && survey.copies(title) < PREHEAT_COPIES;
             // Each copy needs a source, so their number can only about double at a time.
-            if (cells == 0 || fills < 1 || filling > survey.copies(title) || mustWait) {
+            if (cells == 0 || fills < 1 || filling > survey.copies(title) || (mustWait && !isAwaited)) {
                 continue;
             }
             Member behind = survey.behind(title);
             Fill fill = null;
-            if (isStarved && survey.holders(title) + filling < floor && (behind == null || filling > 0)) {
+            if (isAwaited && behind == null && survey.holders(title) + filling < PREHEAT_COPIES) {
+                fill = recruit(null, at, title, cells, true, seed);
+            } else if (isStarved && survey.holders(title) + filling < floor && (behind == null || filling > 0)) {
                 // A small portion is soon a source itself.
                 fill = recruit(isp, at, title, cells, mayDisplace, seed);
             } else if (behind != null) {
@@ -436,6 +489,14 @@ final class Replicator implements Rationer.Listener {
             }
         }
         return pressing;
+    }
+
+    private boolean isAwaited(int at, int cells) {
+        return cells != 0 && (cells & ~preheats.cells(plan.shelves[at])) == 0;
+    }
+
+    private boolean isFreeFor(Member box, int at, int cells, boolean displace) {
+        return survey.isIdle(box, nowUs) || (displace && mayInterrupt(box, at, cells) && roster.isUsable(box, nowUs));
     }
 
     private boolean isFilledEnough(double share) {
@@ -474,7 +535,9 @@ final class Replicator implements Rationer.Listener {
     }
 
     private @Nullable Fill order(@Nullable Member box, int at, int title, int wanted, boolean displace, boolean seed) {
-        if (box == null || !survey.isIdle(box, nowUs) || (!box.takesCuts && Shelf.cut(plan.shelves[at]) > 0)) {
+        if (box == null
+                || !isFreeFor(box, at, wanted, displace)
+                || (!box.takesCuts && Shelf.cut(plan.shelves[at]) > 0)) {
             return null;
         }
         int held = index.cells(plan.shelves[at], box);
@@ -491,7 +554,12 @@ final class Replicator implements Rationer.Listener {
         census.onFill();
         orderedUs = nowUs;
         ShelfIndex.markFilling(fill.box(), plan.shelves[at], nowUs);
-        orders.fill(fill.box(), plan.shelves[at], fill.cells(), displace, seed, nowUs);
+        boolean isAwaited = isAwaited(at, fill.cells());
+        if (isAwaited) {
+            seeders.remove(fill.box());
+            preheating.add(fill.box());
+        }
+        orders.fill(fill.box(), plan.shelves[at], fill.cells(), displace, seed, isAwaited, nowUs);
         return fill;
     }
 

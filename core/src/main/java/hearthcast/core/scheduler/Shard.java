@@ -290,6 +290,11 @@ public final class Shard implements Node {
         env.wakeAt(nowUs + TICK_US);
     }
 
+    /** A publisher is waiting for boxes to hold this title. It must say so again every few seconds. */
+    public void preheat(int title) {
+        replicator.preheat(title, nowUs);
+    }
+
     public TitleReport explainTitle(int title) {
         int shelves = 0;
         int heldShelves = 0;

@@ -47,7 +47,7 @@ final class Shapes {
             case AckDecoder.TEMPLATE_ID -> AckDecoder.peakSEncodingOffset();
             case ResideDecoder.TEMPLATE_ID -> ResideDecoder.BLOCK_LENGTH;
             case UnshelveDecoder.TEMPLATE_ID -> UnshelveDecoder.BLOCK_LENGTH;
-            case FillDecoder.TEMPLATE_ID -> FillDecoder.BLOCK_LENGTH;
+            case FillDecoder.TEMPLATE_ID -> FillDecoder.awaitedEncodingOffset();
             case OrderDecoder.TEMPLATE_ID -> OrderDecoder.BLOCK_LENGTH;
             case NoticeDecoder.TEMPLATE_ID -> NoticeDecoder.BLOCK_LENGTH;
             case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.BLOCK_LENGTH;

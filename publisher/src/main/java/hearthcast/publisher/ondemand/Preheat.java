@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Waits for boxes to hold a new title. Schedulers direct the copies by themselves; this only watches. */
+/** Waits for boxes to hold a new title. Schedulers direct the copies, and put these first for as long as it keeps asking. */
 public final class Preheat {
     /** So that losing any one box sends nobody to the origin. */
     private static final int COPIES = 2;
@@ -63,7 +63,7 @@ public final class Preheat {
             Map<String, Long> mayHaveBoxesNs = new HashMap<>();
             for (int warm = 0; warm < titles.size(); ) {
                 int title = titles.get(warm);
-                Map<Server, TitleReport[]> answers = schedulers.explainTitleByScheduler(title);
+                Map<Server, TitleReport[]> answers = schedulers.preheat(title);
                 List<TitleReport> reports =
                         answers.values().stream().flatMap(Arrays::stream).toList();
                 boolean isAllKept = true;

@@ -31,15 +31,21 @@ public final class SchedulerClient implements AutoCloseable {
     }
 
     public List<TitleReport> explainTitle(int title) {
-        return explainTitleByScheduler(title).values().stream()
-                .flatMap(Arrays::stream)
-                .toList();
+        return survey(title, "").values().stream().flatMap(Arrays::stream).toList();
     }
 
-    /** Each scheduler's shards are in order. */
-    public Map<Server, TitleReport[]> explainTitleByScheduler(int title) {
+    /** Has the title's copies go first for the next few seconds. Each scheduler's shards are in order. */
+    public Map<Server, TitleReport[]> preheat(int title) {
+        return survey(title, "&preheat=1");
+    }
+
+    private Map<Server, TitleReport[]> survey(int title, String query) {
         return ServerSurvey.of(
-                        http, schedulers, TIMEOUT, SchedulerProcess.EXPLAIN_TITLE + "?id=" + title, TitleReport[].class)
+                        http,
+                        schedulers,
+                        TIMEOUT,
+                        SchedulerProcess.EXPLAIN_TITLE + "?id=" + title + query,
+                        TitleReport[].class)
                 .answers();
     }
 

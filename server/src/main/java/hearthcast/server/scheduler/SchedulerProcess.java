@@ -45,7 +45,12 @@ public final class SchedulerProcess implements AutoCloseable {
         AdminServer admin = resources.add(AdminServer.start(cluster, me));
         admin.route("GET", EXPLAIN_TITLE, Access.SERVER, request -> {
             int title = Arguments.upTo(request, "id", SegmentKey.MAX_TITLES - 1);
-            return explain(shard -> shard.explainTitle(title));
+            return explain(shard -> {
+                if (request.optional("preheat") != null) {
+                    shard.preheat(title);
+                }
+                return shard.explainTitle(title);
+            });
         });
         admin.route("GET", EXPLAIN_BOX, Access.SERVER, request -> {
             long box = request.number("id");
