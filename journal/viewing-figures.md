@@ -63,14 +63,23 @@ Control's leader reads 72 such answers a round, 1.8 MB a second. Its CPU was not
 
 ## On real processes
 
-Twelve viewing homes, each with a /24 and a line of 3 Mbps, in three ISPs, and two boxes. Players were scripts without CMCD. Each fault stayed while the next was added.
+Twelve viewing homes, each with a /24 and a line of 3 Mbps, in three ISPs, and two boxes. Players were scripts without CMCD. Each fault stayed while the next was added, and began with a player's start, so no buffer hid it. Two runs.
 
 | Fault | Found by | After |
 |---|---|--:|
 | None, for 30 s | No complaint; 12 viewers | |
-| One home's line at 0.2 Mbps | `explain --homes` listed it alone, and `--box` pointed at its own line | First asked at 28 s |
-| One ISP's lines at 0.3 Mbps | An alarm that names it | 11 s |
-| A title of 6 Mbps | An alarm that names it | 8 s |
+| One home's line at 0.2 Mbps | The dashboard counted one network, `explain --homes` listed it alone, and `--box` pointed at its own line | 9 s, in the second run |
+| One ISP's lines at 0.3 Mbps | An alarm that names it | 11 and 12 s |
+| A title of 6 Mbps | An alarm that names it | 8 and 10 s |
+
+Then hls.js 1.7.5 played a title of 0.8 Mbps for 49 s, with CMCD. Cells are what its page measured / what `explain` said. One run.
+
+| Line | CMCD | Start, s | Time stalled | Stalls |
+|---|---|--:|--:|--:|
+| 3 Mbps | Headers | 1.7 / 1.3 | 0 / 0% | 0 / 0 |
+| 0.55 Mbps | Query | 9.6 / 9.2 | 59 / 57% | 8 / 2 |
+
+The count misses, as it did before on live: a buffer that never recovers makes one stall. Nothing ranks by it.
 
 **Wrong guess.** I took a cohort to stand out if it had twice the others' trouble. With all three faults at once the others were so bad that the title dropped out of the header. Now a far larger share of troubled networks will do too.
 Cohorts overlap, so a title that the bad ISP's homes were watching was named beside it for a while. Nothing here separates the two.

@@ -63,6 +63,9 @@ public final class BoxProcess implements AutoCloseable {
         if (Enrolment.isSecondBox(join, dataDir)) {
             Lender.leaveReceiptsToOriginal(dataDir);
         }
+        if (settings.token() != null) {
+            Enrolment.useToken(settings.token(), join, dataDir);
+        }
         HomeHost host = resources.add(new HomeHost(loop, socket, join, settings.region(), dataDir));
         boolean isCopy = Enrolment.isCopy(join, dataDir);
         Lender lender = Lender.isNeeded(settings) ? new Lender(resources, loop, host, join, settings, isCopy) : null;

@@ -1,6 +1,7 @@
 package hearthcast.box;
 
 import hearthcast.box.gateway.GatewaySettings;
+import hearthcast.client.enrolment.DeviceToken;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen for datagrams and uploads
  * @param gateway where players connect, if anywhere
  * @param metrics where health and metrics are served, if anywhere
+ * @param token its own, or null to enrol with the join file's
  */
 public record BoxSettings(
         Path joinFile,
@@ -20,4 +22,16 @@ public record BoxSettings(
         long listen,
         @Nullable GatewaySettings gateway,
         @Nullable InetSocketAddress metrics,
-        Household household) {}
+        Household household,
+        @Nullable DeviceToken token) {
+    public BoxSettings(
+            Path joinFile,
+            Path dataDir,
+            @Nullable String region,
+            long listen,
+            @Nullable GatewaySettings gateway,
+            @Nullable InetSocketAddress metrics,
+            Household household) {
+        this(joinFile, dataDir, region, listen, gateway, metrics, household, null);
+    }
+}

@@ -87,7 +87,8 @@ final class Lender implements Source {
                 host.directory()::learn));
         retiredCopies = resources.add(new RetiredCopies(cache, verifier, dataDir.resolve("cache/retired-keys")));
         receipts = resources.add(FileReceiptStore.open(dataDir.resolve(RECEIPTS)));
-        receipts.setFormerIds(Enrolment.former(join, dataDir, receipts::mayHoldReceiptsOf));
+        // A device's token gives it the id that it had before.
+        receipts.setFormerIds(Enrolment.former(join, dataDir, id -> id != host.id() && receipts.mayHoldReceiptsOf(id)));
         resources.add(() -> {
             allowance.close();
             saveHistory(history.toBytes());

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -115,6 +116,22 @@ class IspsTest {
         stage.isps = IspTable.NONE;
         stage.runMs(25);
         assertThat(named(VIEWER + 2, Outsiders.UNWANTED)).hasSize(4);
+    }
+
+    @Test
+    void aSuspendedBoxIsNamedToNobodyAndLiftingThatLiftsNoMark() {
+        stage.suspended = Set.of(Stage.id(1));
+        lend(2, 1);
+        assertThat(named(VIEWER, Outsiders.SPARES)).hasSize(2).doesNotContain(Stage.id(1));
+
+        stage.suspended = Set.of(Stage.id(2));
+        stage.runMs(25);
+        assertThat(named(VIEWER + 1, Outsiders.SPARES)).contains(Stage.id(1)).doesNotContain(Stage.id(2));
+
+        markRed(false, true);
+        stage.suspended = Set.of();
+        stage.runMs(25);
+        assertThat(named(VIEWER + 2, Outsiders.SPARES)).hasSize(1).allMatch(IspsTest::isBlue);
     }
 
     @Test

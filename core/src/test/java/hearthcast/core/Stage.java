@@ -153,6 +153,7 @@ final class Stage implements Directory {
 
     Topology topology;
     IspTable isps = IspTable.NONE;
+    Set<Long> suspended = Set.of();
 
     private final Map<Long, Host> hosts = new HashMap<>();
     private final Map<Long, Source> sources = new HashMap<>();
@@ -219,6 +220,11 @@ final class Stage implements Directory {
     @Override
     public IspTable isps() {
         return isps;
+    }
+
+    @Override
+    public Set<Long> suspended() {
+        return suspended;
     }
 
     /** Starts a shard, in place of any that had the address. */

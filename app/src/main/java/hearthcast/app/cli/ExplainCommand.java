@@ -13,6 +13,7 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.scheduler.BoxReport;
 import hearthcast.core.scheduler.TitleReport;
 import hearthcast.protocol.auth.HomeId;
+import hearthcast.server.accounts.AccountFiles;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Explanation;
 import hearthcast.server.control.FleetHealth;
@@ -72,7 +73,7 @@ public final class ExplainCommand extends OperatorCommand {
             if (name != null) {
                 explainTitle(client, listing, name, viewing);
             } else if (box != null) {
-                explainBox(client, listing, box);
+                explainBox(client, listing, box, AccountFiles.of(cluster));
                 explainHome(client, listing, box, viewing);
             } else if (!listWorstHomes(client, listing, "")) {
                 say("No home has lately told of a stall, a refusal or a lower rung.");
@@ -149,10 +150,19 @@ public final class ExplainCommand extends OperatorCommand {
                 .values();
     }
 
-    private void explainBox(AdminClient client, Listing listing, long id) {
+    private void explainBox(AdminClient client, Listing listing, long id, AccountFiles accounts) throws IOException {
         listing.settings().spec().checkHome(id);
         RegionSpec region = listing.settings().spec().regions().get(HomeId.region(id));
         say("Box %d is in region %s and ledger group %d.".formatted(id, region.name(), HomeId.ledgerGroup(id)));
+        accounts.forEach((device, its) -> {
+            if (its == id) {
+                say("  It is device %s, and earns for account %s.".formatted(device.name(), device.account()));
+            }
+        });
+        if (listing.suspended().contains(id) && !listing.keyring().isRevoked(id)) {
+            say("  Its lending is suspended; `suspend --undo` lifts that.");
+            return;
+        }
         List<BoxReport> reports = ask(client, region, "/explain/box?id=" + id, BoxReport[].class);
         Explanation.ofBox(id, listing.settings(), reports).forEach(line -> say("  " + line));
     }

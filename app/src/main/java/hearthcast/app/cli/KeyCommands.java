@@ -9,23 +9,19 @@ import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
-import hearthcast.server.control.BoxListFile;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.scheduler.ForgottenGrants;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that decide which homes are let in. */
@@ -36,15 +32,8 @@ public final class KeyCommands {
             name = "revoke",
             description = "Shuts boxes out: servers drop whatever they send, and they get no new key.")
     public static final class Revoke extends OperatorCommand {
-        @Option(names = "--box", paramLabel = "ID", description = "As in `ledger export`. May be repeated.")
-        List<Long> named = new ArrayList<>();
-
-        @Option(
-                names = "--file",
-                paramLabel = "FILE",
-                description = "An id on each line, or CSV with a column `box`. If one is refused, none is changed.")
-        @Nullable
-        Path file;
+        @Mixin
+        BoxList named;
 
         @Option(names = "--undo", description = "Lets it in again.")
         boolean undo;
@@ -56,13 +45,8 @@ public final class KeyCommands {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
-            Set<Long> all = new LinkedHashSet<>(named);
-            all.addAll(file == null ? List.of() : BoxListFile.read(file));
-            List<Long> boxes = List.copyOf(all);
-            if (boxes.isEmpty()) {
-                throw new BadInput("name a box with --box ID, or many with --file FILE");
-            }
-            String they = boxes.size() == 1 ? "Box " + boxes.getFirst() + " is" : boxes.size() + " boxes are";
+            List<Long> boxes = named.read();
+            String they = BoxList.theyAre(boxes);
             long version = control.setRevoked(boxes, !undo);
             if (!undo) {
                 if (confirm(control, version) != DONE || !outwaitForgottenGrants(cluster, control)) {

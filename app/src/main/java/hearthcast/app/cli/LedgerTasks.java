@@ -8,6 +8,8 @@ import hearthcast.core.ledger.Earned;
 import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.UnreconciledRestore;
 import hearthcast.daemon.cli.Options;
+import hearthcast.server.accounts.AccountFiles;
+import hearthcast.server.csv.CsvLine;
 import hearthcast.server.ledger.BenchAccounts;
 import hearthcast.server.ledger.Ceiling;
 import hearthcast.server.ledger.LedgerClient;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,6 +102,17 @@ final class LedgerTasks {
                         "With --period: prints what the period holds back above its ceiling, and not what it pays.")
         boolean held;
 
+        /**
+         * Names the subscriber of each box. Off, since it adds a column that a payroll's import may not expect. Turn it on
+         * once devices have tokens. It adds a function, and no gain was measured. See journal/device-tokens.md.
+         */
+        @Option(
+                names = "--accounts",
+                description = "Adds account: whom the box's token names, by the lists in accounts/.")
+        boolean namesAccounts;
+
+        private LongFunction<String> accounts = _ -> "";
+        private long boxesWithoutAccount;
         private long boxesHeld;
 
         @Override
@@ -106,7 +120,8 @@ final class LedgerTasks {
             if (held && period == null) {
                 throw new BadInput("--held needs --period NAME");
             }
-            out.print(HEADER + (split ? ",viewer_bytes,copy_bytes\n" : "\n"));
+            accounts = namesAccounts ? AccountFiles.of(cluster.open()).byBox() : accounts;
+            out.print(HEADER + (split ? ",viewer_bytes,copy_bytes" : "") + (namesAccounts ? ",account\n" : "\n"));
             Payouts.Pass rows = (row, ceilingBytes) -> {
                 boolean isOver = row.bytes() > ceilingBytes;
                 boxesHeld += isOver ? 1 : 0;
@@ -125,6 +140,12 @@ final class LedgerTasks {
                         .getErr()
                         .println("Left out " + invented.leftOut() + " accounts that `bench ledger` invented.");
             }
+            if (namesAccounts && boxesWithoutAccount > 0) {
+                command.commandLine()
+                        .getErr()
+                        .println("Boxes with no account: " + boxesWithoutAccount
+                                + ". They used the shared token, or their list is missing from accounts/.");
+            }
             if (boxesHeld > 0 && !held) {
                 command.commandLine()
                         .getErr()
@@ -134,8 +155,11 @@ final class LedgerTasks {
         }
 
         private void print(Earned row, PrintWriter out) {
-            out.print(csv(row.balance()) + (split ? "," + (row.bytes() - row.copyBytes()) + "," + row.copyBytes() : "")
-                    + "\n");
+            String account = accounts.apply(row.balance().box());
+            boxesWithoutAccount += account.isEmpty() ? 1 : 0;
+            out.print(csv(row.balance())
+                    + (split ? "," + (row.bytes() - row.copyBytes()) + "," + row.copyBytes() : "")
+                    + (namesAccounts ? "," + CsvLine.of(List.of(account)) : "\n"));
         }
     }
 

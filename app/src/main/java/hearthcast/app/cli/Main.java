@@ -30,6 +30,8 @@ public final class Main {
             SettingsCommands.Set.class,
             SettingsCommands.Drain.class,
             IspCommands.class,
+            SubscriberCommands.Tokens.class,
+            SubscriberCommands.Suspend.class,
             KeyCommands.Revoke.class,
             KeyCommands.RotateKeys.class,
             RecoverCommand.class,

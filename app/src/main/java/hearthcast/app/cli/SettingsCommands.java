@@ -301,6 +301,13 @@ public final class SettingsCommands {
         @Nullable
         BigDecimal sharePercent;
 
+        @Option(
+                names = "--shared-token",
+                paramLabel = "on|off",
+                description = "While off, only devices with a token of their own can enrol.")
+        @Nullable
+        Switch sharedToken;
+
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             if (title != null && fallback == null) {
@@ -317,6 +324,11 @@ public final class SettingsCommands {
                         - (int) Math.round(sharePercent.doubleValue() * ServerSettings.ALL_PPM / 100));
                 changes.add(PilotSummary.share(control.listing()) + ".");
             }
+            if (sharedToken != null) {
+                control.setTokensOnly(sharedToken != Switch.ON);
+                changes.add("The shared token is "
+                        + (sharedToken == Switch.ON ? "on." : "off. Homes that used it carry on."));
+            }
             if (peerUpload != null) {
                 boolean on = peerUpload == Switch.ON;
                 control.setPeerUpload(on);
@@ -329,7 +341,7 @@ public final class SettingsCommands {
                 return settle(control, changes.add(capIs(bytesPerS)).toString());
             }
             if (changes.length() == 0) {
-                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent");
+                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent, or --shared-token");
             }
             return spreadSettled(control, control.newestChange(), changes.toString());
         }

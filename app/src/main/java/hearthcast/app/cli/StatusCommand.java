@@ -165,6 +165,13 @@ public final class StatusCommand extends OperatorCommand {
                 .forEach(lowest -> show("             a server that missed `control resume` knew a cap of "
                         + Mbps.format(lowest) + " Mbps; choose with `set --cap-mbps`"));
         show("Peer upload  " + (settings.peerUpload() ? "on" : "off"));
+        if (!listing.suspended().isEmpty()) {
+            show("             %,d boxes are suspended"
+                    .formatted(listing.suspended().size()));
+        }
+        if (!settings.tokenKey().isEmpty()) {
+            show("Enrolment    devices' own tokens" + (settings.tokensOnly() ? " only" : ", and the shared one"));
+        }
         show("Pilot        " + PilotSummary.share(listing));
         show("Keys         epoch %d, %d accepted; %d boxes revoked"
                 .formatted(

@@ -66,6 +66,11 @@ class ManualTest {
     }
 
     @Test
+    void thePilotFitsOnePage() {
+        assertThat(Manual.read(Path.of("docs/pilot.md")).split("\\s+", -1)).hasSizeLessThan(1_500);
+    }
+
+    @Test
     void everyAlertIsInTheRunbook() {
         String rules = Manual.read(Path.of("packaging/prometheus/alerts.yml"));
         Path runbook = Path.of("docs/operations.md");

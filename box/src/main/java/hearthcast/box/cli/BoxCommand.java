@@ -9,6 +9,7 @@ import hearthcast.box.Household;
 import hearthcast.box.gateway.GatewaySettings;
 import hearthcast.box.gateway.RunQueue;
 import hearthcast.client.cluster.JoinFile;
+import hearthcast.client.enrolment.DeviceToken;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.cli.Signals;
 import hearthcast.common.io.Json;
@@ -46,6 +47,13 @@ public final class BoxCommand implements Callable<Integer> {
     @Option(names = "--region", paramLabel = "NAME", description = "Where to enrol. Default: the first region.")
     @Nullable
     String region;
+
+    @Option(
+            names = "--token",
+            paramLabel = "FILE",
+            description = "This device's own, from `hearthcast tokens`. It sets the region too.")
+    @Nullable
+    Path token;
 
     @Option(
             names = "--listen",
@@ -160,7 +168,8 @@ public final class BoxCommand implements Callable<Integer> {
                 Addresses.of(Options.address("--listen", listen)),
                 gatewaySettings(),
                 socket("--metrics", metrics),
-                household));
+                household,
+                token == null ? null : DeviceToken.read(token)));
         System.out.println(Json.MAPPER.writeValueAsString(box.info()));
         return Signals.runUntilSignalled(box::close);
     }

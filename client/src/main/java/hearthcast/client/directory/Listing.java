@@ -13,6 +13,7 @@ import java.security.PrivateKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A server's directory, which has everything. */
@@ -22,6 +23,7 @@ public final class Listing implements SignedDirectory {
     private final OpenPages pages;
     private final SettingsParts settings;
     private final Topology topology;
+    private final Set<Long> suspended;
 
     /** Only where it was signed. */
     private final @Nullable WholeTree tree;
@@ -41,6 +43,16 @@ public final class Listing implements SignedDirectory {
         topology = previous != null && previous.head.topology().equals(head.topology())
                 ? previous.topology
                 : head.topology().topology();
+        suspended = previous != null && marksOf(previous.head).equals(marksOf(head))
+                ? previous.suspended
+                : Suspensions.in(pages.all().stream());
+    }
+
+    /** The hashes of the pages that hold marks. */
+    private static Map<Integer, String> marksOf(Head head) {
+        Map<Integer, String> hashes = new HashMap<>(head.pages());
+        hashes.keySet().removeIf(number -> number >= 0);
+        return hashes;
     }
 
     /** Makes a version from control's state, encoding only the pages that differ from the previous one's. */
@@ -205,6 +217,11 @@ public final class Listing implements SignedDirectory {
 
     public ServerSettings settings() {
         return settings.value();
+    }
+
+    /** The homes whose lending is {@linkplain Suspensions suspended}. Most versions share the set with the one before. */
+    public Set<Long> suspended() {
+        return suspended;
     }
 
     public Keyring keyring() {

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
  * @param defaultFallback the fallback of new titles, with {@code {title}} for the name
  * @param stamps from the moment that no replica of control is of 0.6.0
  * @param isps the hashes of the pieces of the table of ISPs, in their order
+ * @param tokenKey the public key of devices' tokens, or empty
+ * @param tokensOnly whether the join file's shared token is refused
  */
 public record ServerSettings(
         ClusterSpec spec,
@@ -61,14 +63,33 @@ public record ServerSettings(
         Optional<DirectoryStamps> stamps,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> isps) {
+        List<String> isps,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String tokenKey,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tokensOnly) {
     public static final int ALL_PPM = 1_000_000;
 
     /** In place of an address among the cap's {@linkplain CapSplit#leavers leavers}. */
     public static final String UNKNOWN_ORIGIN = "an unknown origin";
 
     public ServerSettings(ClusterSpec spec, boolean peerUpload, Set<String> drained, CapSplit cap, AdmissionKeys keys) {
-        this(spec, peerUpload, drained, cap, keys, Map.of(), List.of(), 0, List.of(), "", Optional.empty(), List.of());
+        this(
+                spec,
+                peerUpload,
+                drained,
+                cap,
+                keys,
+                Map.of(),
+                List.of(),
+                0,
+                List.of(),
+                "",
+                Optional.empty(),
+                List.of(),
+                "",
+                false);
     }
 
     public ServerSettings {
@@ -298,6 +319,14 @@ public record ServerSettings(
         return edited(copy -> copy.isps = changed);
     }
 
+    public ServerSettings withTokenKey(String changed) {
+        return edited(copy -> copy.tokenKey = changed);
+    }
+
+    public ServerSettings withTokensOnly(boolean changed) {
+        return edited(copy -> copy.tokensOnly = changed);
+    }
+
     public ServerSettings with(DirectoryStamps changed) {
         return edited(copy -> copy.stamps = Optional.of(changed));
     }
@@ -322,6 +351,8 @@ public record ServerSettings(
         String defaultFallback = defaultFallback();
         Optional<DirectoryStamps> stamps = stamps();
         List<String> isps = isps();
+        String tokenKey = tokenKey();
+        boolean tokensOnly = tokensOnly();
 
         ServerSettings toSettings() {
             return new ServerSettings(
@@ -336,7 +367,9 @@ public record ServerSettings(
                     gaps,
                     defaultFallback,
                     stamps,
-                    isps);
+                    isps,
+                    tokenKey,
+                    tokensOnly);
         }
     }
 }

@@ -61,9 +61,27 @@ public final class Enrolment {
         if (region != null && !names.isEmpty() && !names.contains(region)) {
             throw new BadInput("there is no region '" + region + "': the join file lists " + String.join(", ", names));
         }
-        var application = new Application(join.enrolmentToken(), region == null ? "" : region);
+        return enrolAndStore(join, dataDir, new Application(join.enrolmentToken(), region == null ? "" : region));
+    }
+
+    /**
+     * Stores the identity that this token stands for, unless the folder has it, and waits as long as control is down.
+     * Hold the folder's lock.
+     */
+    public static void useToken(DeviceToken token, JoinFile join, Path dataDir) throws IOException {
+        IdentityFile file = new IdentityFile(dataDir, join.cluster());
+        if (!file.exists()) {
+            var _ = enrolAndStore(join, dataDir, new Application(token.text(), ""));
+        } else if (file.read().credentials().id() != token.home()) {
+            throw new BadInput("this box has enrolled as "
+                    + file.read().credentials().id() + ", and the token is for " + token.home()
+                    + "; delete identity.json in " + dataDir + " to earn for the token's account from now on");
+        }
+    }
+
+    private static Credentials enrolAndStore(JoinFile join, Path dataDir, Application application) throws IOException {
         Papers enrolled = enrol(join, dataDir, application);
-        file.keepAsFormer();
+        new IdentityFile(dataDir, join.cluster()).keepAsFormer();
         store(join, dataDir, enrolled);
         return enrolled.credentials();
     }

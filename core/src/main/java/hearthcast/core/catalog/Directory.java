@@ -1,6 +1,7 @@
 package hearthcast.core.catalog;
 
 import hearthcast.core.isp.IspTable;
+import java.util.Set;
 
 /** A node's latest copy of what control has signed. Calls are cheap and return immutable values. */
 public interface Directory {
@@ -11,6 +12,11 @@ public interface Directory {
     /** Only servers have one. It is the same object until it changes. */
     default IspTable isps() {
         return IspTable.NONE;
+    }
+
+    /** The homes whose lending the operator has suspended. Only servers know them. */
+    default Set<Long> suspended() {
+        return Set.of();
     }
 
     /**

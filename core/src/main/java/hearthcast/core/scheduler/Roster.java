@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class Roster {
 
     private final Map<String, Isp> isps = new LinkedHashMap<>();
     private IspTable table = IspTable.NONE;
+    private Set<Long> suspended = Set.of();
     private int ispNumbers;
     private int size;
 
@@ -118,9 +120,11 @@ final class Roster {
         return table;
     }
 
-    /** Places all boxes anew if the table has changed, so that its marks hold from the next ask on. */
-    void follow(IspTable latest, long nowUs) {
-        if (!latest.equals(table)) {
+    /** Places all boxes anew if the table or the suspensions have changed, so that they hold from the next ask on. */
+    void follow(IspTable latest, Set<Long> nowSuspended, long nowUs) {
+        boolean isSame = latest.equals(table) && nowSuspended.equals(suspended);
+        suspended = nowSuspended;
+        if (!isSame) {
             table = latest;
             for (int index = 0; index < size; index++) {
                 Member box = byIndex[index];
@@ -136,7 +140,9 @@ final class Roster {
     void place(Member box) {
         box.candidates.place(table);
         Locality locality = box.candidates.locality;
-        Isp isp = locality.lends() ? isps.computeIfAbsent(locality.isp(), name -> new Isp(name, ++ispNumbers)) : null;
+        Isp isp = locality.lends() && !suspended.contains(box.id)
+                ? isps.computeIfAbsent(locality.isp(), name -> new Isp(name, ++ispNumbers))
+                : null;
         if (!Objects.equals(isp, box.isp)) {
             leaveIsp(box);
             if (isp != null) {

@@ -130,7 +130,7 @@ public final class Shard implements Node {
         long salt = random.nextLong();
         link = new ServerLink(env, keys);
         roster = new Roster(salt);
-        roster.follow(directory.isps(), nowUs);
+        roster.follow(directory.isps(), directory.suspended(), nowUs);
         guard = new ReplayGuard(salt);
         registry = new Registry(
                 link,
@@ -259,7 +259,7 @@ public final class Shard implements Node {
         tickedUs = nowUs;
         Topology topology = directory.topology();
         List<Long> shards = ownRegion().shards();
-        roster.follow(directory.isps(), nowUs);
+        roster.follow(directory.isps(), directory.suspended(), nowUs);
         audience.onTick(env.wallMs() / 1_000);
         registry.setPeak(audience.peakS());
         registry.onTick(nowUs);

@@ -6,6 +6,7 @@ import hearthcast.client.directory.EditionStamps;
 import hearthcast.client.directory.Mark;
 import hearthcast.client.directory.Publication;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.directory.Suspensions;
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -37,6 +38,10 @@ final class CatalogRules {
         this.catalog = catalog;
         this.settings = settings;
         this.stamp = stamp;
+    }
+
+    Set<Long> suspended() {
+        return Suspensions.in(catalog.pages().values().stream());
     }
 
     /** Returns the first id that the command gave out, if it gave any. */

@@ -293,6 +293,18 @@ sealed interface Command {
 
     record SetEnrolmentToken(String hash) implements OfSettings {}
 
+    /** Accepts devices' tokens under this public key. It voids those under another, so that takes {@code replaces}. */
+    record SetTokenKey(String key, boolean replaces) implements OfSettings {}
+
+    record SetTokensOnly(boolean on) implements OfSettings {}
+
+    /** Suspends these homes' lending, or lifts that. All of them or none. */
+    record Suspend(List<Long> homes, boolean on) implements OfSettings {
+        public Suspend {
+            homes = List.copyOf(homes);
+        }
+    }
+
     /** Only in logs of 0.6.0 and earlier, for {@link OldRestores}. */
     sealed interface OldRecall extends OfRecall {}
 

@@ -299,6 +299,29 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.RevokeAll(homes, on));
     }
 
+    public long setSuspended(List<Long> homes, boolean on) throws IOException {
+        return change(new Command.Suspend(homes, on));
+    }
+
+    public long setTokenKey(String key, boolean replaces) throws IOException {
+        return change(new Command.SetTokenKey(key, replaces));
+    }
+
+    public long setTokensOnly(boolean on) throws IOException {
+        return change(new Command.SetTokensOnly(on));
+    }
+
+    /** Takes an id for a home in each of these regions, as if they had enrolled. No restore gives one out again. */
+    public List<Long> reserveIds(List<Integer> regions) throws IOException, InterruptedException {
+        ServerSettings settings = listing().settings();
+        List<Long> ids = new ArrayList<>();
+        for (int from = 0; from < regions.size(); from += Skips.SERIALS_PER_S) {
+            List<Integer> some = regions.subList(from, Math.min(regions.size(), from + Skips.SERIALS_PER_S));
+            ids.addAll(IdQueue.take(some, settings, this::send));
+        }
+        return ids;
+    }
+
     public long reinstate(long home) throws IOException {
         return change(new Command.Revoke(home, false));
     }

@@ -265,7 +265,11 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.SetDefaultFallback) {
             var _ = restores.beginStamps(view);
         }
-        if ((command instanceof Command.StageIsps || command instanceof Command.SetIsps)
+        if ((command instanceof Command.StageIsps
+                        || command instanceof Command.SetIsps
+                        || command instanceof Command.SetTokenKey
+                        || command instanceof Command.SetTokensOnly
+                        || command instanceof Command.Suspend)
                 && !restores.beginStamps(view)) {
             throw new BadInput("first upgrade all three control replicas");
         }

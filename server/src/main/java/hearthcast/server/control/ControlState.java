@@ -10,6 +10,7 @@ import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.DirectoryStamps;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.directory.Suspensions;
 import hearthcast.common.io.Json;
 import hearthcast.raft.StateMachine;
 import java.io.IOException;
@@ -340,6 +341,8 @@ final class ControlState implements StateMachine {
             case Command.Revoke(long home, boolean on) -> Revocations.stamp(titles, home, on, stamp);
             case Command.RevokeAll(List<Long> homes, boolean on) ->
                 homes.forEach(home -> Revocations.stamp(titles, home, on, stamp));
+            case Command.Suspend(List<Long> homes, boolean on) ->
+                homes.forEach(home -> titles.setMark(Suspensions.markOf(home), Suspensions.mark(on, stamp)));
             default -> {}
         }
         titles.flush();

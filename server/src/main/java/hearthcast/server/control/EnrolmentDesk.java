@@ -6,6 +6,7 @@ import static hearthcast.client.enrolment.Enrolment.REKEY;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.enrolment.DeviceToken;
 import hearthcast.client.enrolment.Enrolment.Application;
 import hearthcast.client.enrolment.Papers;
 import hearthcast.common.io.Sha256;
@@ -16,12 +17,13 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Keyring;
+import hearthcast.server.accounts.TokenKey;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Gives homes their credentials: new ones for the enrolment token, or the current epoch's for an earlier key. */
+/** Gives homes their credentials: new ones for the shared token or a device's own, or the current epoch's for an earlier key. */
 final class EnrolmentDesk {
     private static final int MAX_BODY_BYTES = 1_024;
 
@@ -60,12 +62,32 @@ final class EnrolmentDesk {
 
     private AdminReply enrol(Application application) throws IOException, InterruptedException {
         ServerSettings now = settings.get();
+        DeviceToken own = DeviceToken.parse(application.token());
+        if (own != null) {
+            return enrol(own, now);
+        }
+        if (now.tokensOnly()) {
+            return refuse(
+                    "this cluster enrols only devices with a token of their own; start the box with --token FILE");
+        }
         if (!Sha256.ofToken(application.token()).equals(now.keys().enrolmentTokenHash())) {
             return refuse("the enrolment token is not accepted; get a current join file");
         }
         long home = ids.next(application.region().isEmpty() ? 0 : now.spec().regionIndex(application.region()), now);
         enrolled.increment();
         return admit(home, settings.get().keys());
+    }
+
+    /** Its id was taken when the token was made, so there is nothing to commit. */
+    private AdminReply enrol(DeviceToken token, ServerSettings now) {
+        if (!TokenKey.isGenuine(token, now.tokenKey())) {
+            return refuse("this device's token is not accepted; get it afresh from `hearthcast tokens`");
+        }
+        if (now.keys().revoked().contains(token.home())) {
+            return refuse("this box has been revoked");
+        }
+        enrolled.increment();
+        return admit(token.home(), now.keys());
     }
 
     private AdminReply rekey(Papers shown) throws IOException {

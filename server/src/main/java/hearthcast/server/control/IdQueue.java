@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 
 /**
  * Gets ids for the homes that apply at one replica, whether or not it leads: to send a home on to the leader would cost a second
@@ -28,6 +29,10 @@ final class IdQueue implements AutoCloseable {
 
     /** @param settings those by which its token was accepted */
     private record Applicant(int region, ServerSettings settings, CompletableFuture<Long> id) {}
+
+    interface Committer {
+        Outcome commit(Command command) throws IOException, InterruptedException;
+    }
 
     private final ControlLog log;
     private final AdminClient client;
@@ -62,6 +67,19 @@ final class IdQueue implements AutoCloseable {
         }
     }
 
+    /** An id for a home in each of these regions, in one commit. */
+    static List<Long> take(List<Integer> regions, ServerSettings settings, Committer committer)
+            throws IOException, InterruptedException {
+        int groups = settings.spec().ledgerGroups();
+        long first = committer
+                .commit(new Command.EnrolAll(regions, groups, settings.keys().enrolmentTokenHash()))
+                .value();
+        Thread.sleep(Skips.holdBack(first, regions.size(), System.currentTimeMillis()));
+        return IntStream.range(0, regions.size())
+                .mapToObj(nth -> Enrolled.id(groups, regions.get(nth), first + nth))
+                .toList();
+    }
+
     @Override
     public void close() {
         thread.interrupt();
@@ -86,15 +104,13 @@ final class IdQueue implements AutoCloseable {
     }
 
     private void serve(List<Applicant> batch, ServerSettings settings) throws InterruptedException {
-        Command.EnrolAll command = new Command.EnrolAll(
-                batch.stream().map(Applicant::region).toList(),
-                settings.spec().ledgerGroups(),
-                settings.keys().enrolmentTokenHash());
         try {
-            long serial = commit(command, settings.spec().controls()).value();
-            Thread.sleep(Skips.holdBack(serial, batch.size(), System.currentTimeMillis()));
-            for (Applicant applicant : batch) {
-                applicant.id.complete(Enrolled.id(command.ledgerGroups(), applicant.region, serial++));
+            List<Long> ids = take(
+                    batch.stream().map(Applicant::region).toList(),
+                    settings,
+                    command -> commit(command, settings.spec().controls()));
+            for (int nth = 0; nth < batch.size(); nth++) {
+                batch.get(nth).id.complete(ids.get(nth));
             }
         } catch (IOException | RuntimeException e) {
             batch.forEach(applicant -> applicant.id.completeExceptionally(e));

@@ -8,8 +8,10 @@ import hearthcast.client.cluster.RegionSpec;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.ControlRestore;
 import hearthcast.client.directory.ServerSettings;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What must be so for a command to be wise, beyond what the rules need in order to carry it out. It is checked as the command is
@@ -53,6 +55,16 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                                 + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
             case Command.SetDefaultFallback _ ->
                 require(settings.hasStamps(), "first upgrade all three control replicas");
+            case Command.SetTokensOnly(boolean on) ->
+                require(!on || !settings.tokenKey().isEmpty(), "no home could enrol; first run `hearthcast tokens`");
+            case Command.Suspend(List<Long> homes, boolean on) -> {
+                Set<Long> suspended = new HashSet<>(titles.suspended());
+                homes.stream().filter(home -> !suspended.contains(home)).forEach(this::checkEnrolled);
+                suspended.addAll(homes);
+                require(
+                        !on || suspended.size() <= SettingsRules.MAX_REVOKED,
+                        "no more than " + SettingsRules.MAX_REVOKED + " boxes can be suspended");
+            }
             case Command.Revoke(long home, boolean _) -> checkEnrolled(home);
             case Command.RevokeAll(List<Long> homes, boolean _) -> homes.forEach(this::checkEnrolled);
             default -> {}

@@ -44,6 +44,13 @@ record Setting<T>(
                     ServerSettings::peerUpload,
                     ServerSettings::withPeerUpload),
             new Setting<>("isps", Command.SetIsps.class, ServerSettings::isps, ServerSettings::withIsps),
+            new Setting<>(
+                    "tokenKey", Command.SetTokenKey.class, ServerSettings::tokenKey, ServerSettings::withTokenKey),
+            new Setting<>(
+                    "tokensOnly",
+                    Command.SetTokensOnly.class,
+                    ServerSettings::tokensOnly,
+                    ServerSettings::withTokensOnly),
             new Setting<>("leftOutPpm", Command.LeaveOut.class, ServerSettings::leftOutPpm, ServerSettings::leavingOut),
             new Setting<>(
                     "keys",

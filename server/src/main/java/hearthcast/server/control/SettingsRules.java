@@ -107,6 +107,16 @@ final class SettingsRules {
             case Command.ShareCapWithDirectory() ->
                 old.with(old.cap().withDirectory(old.cap().bytesPerS(), old.spec(), version));
             case Command.SetIsps(List<String> hashes) -> old.withIsps(hashes);
+            case Command.SetTokenKey(String key, boolean replaces) -> {
+                require(key.matches("[0-9a-f]{64}"), "that is no public key");
+                require(
+                        replaces || old.tokenKey().isEmpty() || old.tokenKey().equals(key),
+                        "this cluster's tokens have another key than accounts/tokens.key: copy accounts/ from the folder in which"
+                                + " `hearthcast tokens` last ran, or add --replace-key, which voids them all");
+                yield old.withTokenKey(key);
+            }
+            case Command.SetTokensOnly(boolean on) -> old.withTokensOnly(on);
+            case Command.Suspend _ -> old;
             case Command.SetPeerUpload(boolean on) -> old.withPeerUpload(on);
             case Command.SetDefaultFallback(String template) -> {
                 var _ = DefaultFallback.of(template, "name");

@@ -29,7 +29,7 @@ final class Skips {
     private static final long BLIND_TITLES = 1L << 18;
 
     /** At this rate, the 40 bits of a serial last for 34 years from that date, of which it uses 25. */
-    private static final long SERIALS_PER_S = 1_024;
+    static final int SERIALS_PER_S = 1_024;
 
     private static final long SERIALS_FROM_MS =
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();

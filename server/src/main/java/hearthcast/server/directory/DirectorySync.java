@@ -222,6 +222,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         return isps.table();
     }
 
+    @Override
+    public Set<Long> suspended() {
+        return listing().suspended();
+    }
+
     public ClusterSpec spec() {
         return listing().settings().spec();
     }

@@ -169,7 +169,7 @@ final class ControlHistory {
 
     void command() {
         String name = pick(NAMES);
-        switch (random.nextInt(20)) {
+        switch (random.nextInt(22)) {
             case 0, 1, 2 -> publish(begin(name));
             case 3 -> uploads.add(begin(name));
             case 4 -> {
@@ -203,6 +203,7 @@ final class ControlHistory {
                 accepted(new Command.Drain(scheduler.name(), on), () -> all.set("drained " + scheduler.name(), on));
             }
             case 15, 16, 17 -> set();
+            case 20, 21 -> actForSubscribers();
             default -> changeKeys();
         }
     }
@@ -225,6 +226,17 @@ final class ControlHistory {
                 String template = value == 0 ? "" : "https://all.example/" + value + "/{title}/";
                 accepted(new Command.SetDefaultFallback(template), () -> all.setDefaultFallback(template));
             }
+        }
+    }
+
+    private void actForSubscribers() {
+        long home = pick(homes);
+        boolean on = random.nextBoolean();
+        String key = Integer.toString(random.nextInt(3)).repeat(64);
+        switch (random.nextInt(4)) {
+            case 0 -> accepted(new Command.SetTokenKey(key, on), () -> all.set("token key", key));
+            case 1 -> accepted(new Command.SetTokensOnly(on), () -> all.set("tokens only", on));
+            default -> accepted(new Command.Suspend(List.of(home), on), () -> all.set("suspended " + home, on));
         }
     }
 

@@ -6,6 +6,7 @@ import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.RetiredKey;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.directory.Suspensions;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Key;
 import hearthcast.server.control.ControlState.View;
@@ -168,6 +169,10 @@ final class LastCommands {
                 .schedulers()
                 .forEach(one ->
                         shown.put("drained " + one.name(), settings.drained().contains(one.name())));
+        Set<Long> suspended = Suspensions.in(view.pages().values().stream());
+        homes.forEach(home -> shown.put("suspended " + home, suspended.contains(home)));
+        shown.put("token key", settings.tokenKey());
+        shown.put("tokens only", settings.tokensOnly());
         shown.put("cap", settings.cap().bytesPerS());
         shown.put("peer upload", settings.peerUpload());
         shown.put("left out", settings.leftOutPpm());

@@ -1,0 +1,28 @@
+# A device's token is its id
+
+**Problem.** One address enrolled 1,000 homes in 31 s. A revoked owner could enrol again, a reset box lost its history, and finance had no subscriber for a box.
+An operator could stop one home's lending only by revoking it, which also stopped its television.
+
+## What a token stands for
+
+| Option | Verdict |
+|---|---|
+| A number, and each use of it makes a new id and ends the last. Built in 115c91e9. | Control kept three bytes a device, which a restore could lose. Ended ids went into the list of revocations, negated, and only 25,000 fitted. Revoking and the ceiling each had to gather a device's ids, and the ceiling at first forgot to. |
+| Control stores each id's account | 420 MB in its snapshot at 14M, by arithmetic. Homes that enrolled after a backup would earn for nobody. |
+| **The token signs an ordinary id and an account** | Chosen. `tokens` takes the ids as if the homes had enrolled, so [restores](restores.md) already skip them. Enrolling commits nothing, and a reset changes nothing. |
+
+It has two costs. The operator must know each device's region, which homes used to choose for themselves. And two boxes with one token are clones of one disk, which is a [known issue](../README.md#known-issues), but they share one ceiling.
+
+Tokens have a key that no server holds, since they sit in devices for years: a routine rotation of control's key would void them, and accepting its old keys would let a thief of control forge them for good.
+The public half is a setting with a stamp, as is the switch for the shared token. 115c91e9's limits on enrolments from one address were not ported: with the shared token off, there is nothing to limit.
+
+The first tokens wait until every server has answered as upgraded. Only control's replicas strictly need that now, since no id is ever ended, but it also rules out a scheduler that would ignore a suspension.
+
+## Suspending
+
+| Option | Verdict |
+|---|---|
+| Tell the box, which offers no slots | Every home would fetch the list, or each would need a signed word of its own. Boxes of 0.6.0 and altered ones would ignore it, and lifting it would be a second writer of the household's limits. |
+| **Schedulers treat it as a prefix that never lends** | One condition in `Roster.place`. It holds for any box, and lifting it cannot touch a limit, since the box never heard of it. The box's own metrics still say that it is lending. |
+
+A suspension is only a mark in the catalogue's pages, which control signs, so there is no list to merge. `ControlHistory` now gives these three commands too, among its random restores.
