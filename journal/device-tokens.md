@@ -26,3 +26,15 @@ The first tokens wait until every server has answered as upgraded. Only control'
 | **Schedulers treat it as a prefix that never lends** | One condition in `Roster.place`. It holds for any box, and lifting it cannot touch a limit, since the box never heard of it. The box's own metrics still say that it is lending. |
 
 A suspension is only a mark in the catalogue's pages, which control signs, so there is no list to merge. `ControlHistory` now gives these three commands too, among its random restores.
+
+## On real processes
+
+One run, with two token boxes, a box of 0.6.0, and a viewer of each release. None of 887 requests failed, and the ledger turned no receipt down.
+
+| Step | Result |
+|---|---|
+| `tokens` beside a scheduler of 0.6.0 | Refused, by name |
+| A token box and the old one were suspended | Both had stopped sending within 10 s |
+| Control was restored from before the key and the suspensions | Both stayed in force |
+| One box lost its whole folder, and one its `identity.json` | Each got its id back, and earned again |
+| 100,000 tokens | 28 s, on eight busy cores. Just after a restore, ids come at 1,024 a second at most, on average. |

@@ -220,6 +220,7 @@ public final class Listing implements SignedDirectory {
     }
 
     /** The homes whose lending is {@linkplain Suspensions suspended}. Most versions share the set with the one before. */
+    @Override
     public Set<Long> suspended() {
         return suspended;
     }
