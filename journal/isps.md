@@ -79,3 +79,4 @@ The table is a setting with a [stamp](restores.md), and waits until all of contr
 
 On real processes, 18 boxes and three viewers had loopback addresses of three ISPs, in one network namespace. By the kernel's counters, 99.9% of 56 MB between homes stayed inside while they played. With the copies that had filled the caches, 15% had crossed.
 Then one ISP was marked as never lending and one as never crossing. The first sent no video, and its viewer, of 0.6.0, played from the third. Under 2 KB crossed the second's border.
+With 15 boxes and three viewers each in a namespace behind its own router (`tools/homes/run isps`), 99.9% stayed inside too, and all 90 segments came from peers.

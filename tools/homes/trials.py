@@ -1,9 +1,11 @@
 """Each trial builds its own street, and yields its figures as (what, value, least, most)."""
 import collections
+import json
+import subprocess
 import time
 
 import household
-from network import Router
+from network import Router, shell
 from product import ORIGIN_PORT, Player, background, wait_for
 
 SEGMENT_BYTES, SEGMENT_S, FILM_SEGMENTS = 500_000, 2, 64
@@ -116,6 +118,27 @@ def idle(cluster):
     yield from sources(watch(viewers, 10), 98)
 
 
+def isps(cluster):
+    """Three ISPs, each with five boxes and a viewer. The hop counts what passes between homes, while they play."""
+    streets = [routers(*["port-restricted"] * 6, round_trip_ms=0) for _ in range(3)]
+    prefixes = [[f"198.18.{router.number}.0/24" for router in street] for street in streets]
+    table = cluster.folder / "isps.csv"
+    table.write_text("prefix,isp\n" + "".join(f"{prefix},isp-{isp}\n" for isp, its in enumerate(prefixes) for prefix in its))
+    cluster.run("isps", "load", table)
+    _, viewers = stock(cluster, hosts(router for street in streets for router in street[1:]), hosts(street[0] for street in streets))
+    sets = ["{ " + ", ".join(its) + " }" for its in prefixes]
+    rules = "".join(f"ip saddr {its} ip daddr {its} counter name inside; " for its in sets)
+    shell(f"""nft 'table ip isps {{ counter between {{}}; counter inside {{}};
+        chain through {{ type filter hook forward priority 0; counter name between; {rules} }}; }}'""")
+    yield from sources(watch(viewers, 30), 95)
+    yield "% of bytes between homes that stayed inside an ISP", 100 * counted_bytes("inside") / counted_bytes("between"), 95, None
+
+
+def counted_bytes(counter):
+    listed = subprocess.check_output(["nft", "--json", "list", "counter", "ip", "isps", counter])
+    return json.loads(listed)["nftables"][-1]["counter"]["bytes"]
+
+
 def crowd(cluster, router, others, *options):
     """One box, whose limit is well above its line, and viewers that take all they can and cannot reach the origin."""
     options = ["--upload-mbps", 2 * LINE_MBPS, *options]
@@ -195,5 +218,5 @@ def lossy(cluster):
     yield "goodput, % of the line", goodput_percent(players, began), 75, None
 
 
-TRIALS = short, port_restricted, mixed, ipv6, same_router, rebind, idle, uplink_live, uplink_on_demand, own_upload, lossy
+TRIALS = short, port_restricted, mixed, ipv6, same_router, rebind, idle, isps, uplink_live, uplink_on_demand, own_upload, lossy
 WITH_IPV6 = (ipv6,)
