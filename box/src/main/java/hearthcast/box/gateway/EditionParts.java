@@ -34,7 +34,10 @@ final class EditionParts {
     /** What a player at the edge has left to play when a part is due. */
     private static final Duration SLACK = Duration.ofMillis(1500);
 
-    /** So that asking again after a refusal is never a busy loop. */
+    /** One that has changed rung there, or has just tuned in, needs parts that were due already, and may be on no relay. */
+private static final Duration HURRY = Duration.ofMillis(900);
+
+/** So that asking again after a refusal is never a busy loop. */
     private static final Executor AFTER_A_PAUSE =
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -140,17 +143,29 @@ final class EditionParts {
 
     /** The viewer holds the request until the part is published. */
     CompletableFuture<Fetched> request(long key) {
-        CompletableFuture<Fetched> part = segments.start(key, duration(key).plus(SLACK), false)
+        return request(key, duration(key).plus(SLACK));
+}
+
+private CompletableFuture<Fetched> request(long key, Duration deadline) {
+CompletableFuture<Fetched> part = segments.start(key, deadline, false)
                 .exceptionallyComposeAsync(CompletableFuture::failedFuture, AFTER_A_PAUSE);
         var _ = part.isDone() ? part : part.whenComplete((_, _) -> news.tell());
         return part;
     }
 
-    /** A part that has been published. Null if it cannot be had. Blocks. */
-    @Nullable
-    Fetched fetch(long key, Patience patience) throws Unavailable, InterruptedException {
-        return await(key, request(key), patience);
-    }
+    /** A part of this segment that has been published. Null if it cannot be had. Blocks. */
+@Nullable Fetched fetch(long key, int sequence, Patience patience) throws Unavailable, InterruptedException {
+int track = Track.segmentsOf(SegmentKey.track(key));
+boolean isNearEdge = ahead(track, sequence) >= -1;
+CompletableFuture<Fetched> part = isNearEdge ? request(key, HURRY) : request(key);
+// Players ask for them one after another, and each would wait as long for its last resort.
+Parted whole = listed(track, sequence);
+int end = whole == null || part.isDone() ? 0 : Math.min(whole.firstPart() + whole.parts().size(), SegmentKey.sequence(key) + GrowingSegment.MOST_AT_ONCE);
+for (int next = SegmentKey.sequence(key) + 1; next < end; next++) {
+var _ = request(SegmentKey.withSequence(key, next), isNearEdge ? HURRY.plus(duration(key).dividedBy(2)) : duration(key).plus(SLACK));
+}
+return await(key, part, patience);
+}
 
     /** One that is only slow is tried again, since its whole segment would be slower still. */
     private @Nullable Fetched await(long key, CompletableFuture<Fetched> begun, Patience patience)

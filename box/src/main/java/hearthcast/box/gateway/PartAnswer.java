@@ -232,7 +232,7 @@ final class PartAnswer {
 
     private @Nullable Media fetch(long key, PartName wanted, Patience patience)
             throws Unavailable, InterruptedException {
-        Fetched part = parts.fetch(key, patience);
+        Fetched part = parts.fetch(key, wanted.segment(), patience);
         opened.playback().requireOwnEdition();
         PartHeader header = part == null ? null : PartHeader.of(part.content());
         if (part == null
