@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -68,7 +69,10 @@ private static final Duration HURRY = Duration.ofMillis(900);
 
     private final SequencedMap<Long, Parted> listed = new LinkedHashMap<>();
 
-    private volatile Map<Integer, TrackParts> stated = Map.of();
+    /** How many first playlists are waiting for the parts that their players will start with. */
+private final AtomicInteger catchingUp = new AtomicInteger();
+
+private volatile Map<Integer, TrackParts> stated = Map.of();
 
     /** The top tracks of ladders whose rungs can be mixed. */
     private volatile List<Integer> seamless = List.of();
@@ -320,7 +324,17 @@ return await(key, part, patience);
         return Segments.await(fetcher.liveEdge(SegmentKey.rendition(first)));
     }
 
-    /** Whether no player has lately asked for anything on this track's ladder. */
+    /** @param change 1 as a first playlist begins to wait, and -1 as it ends */
+void onCatchingUp(int change) {
+catchingUp.addAndGet(change);
+news.tell();
+}
+
+boolean hasCaughtUp() {
+return catchingUp.get() == 0;
+}
+
+/** Whether no player has lately asked for anything on this track's ladder. */
     boolean isIdle(int track) {
         Long lastNs = askedNs.get(top(track));
         return lastNs == null

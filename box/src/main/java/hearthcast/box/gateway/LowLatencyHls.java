@@ -133,7 +133,7 @@ final class LowLatencyHls {
 
     /**
      * Waits for the parts that exist already. hls.js and Shaka Player choose where to start by their first playlist, and stay
-     * behind by whatever time they then lose. So one that is tuning in also waits for the segment that it will start in, and
+     * behind by whatever time they then lose. So one that is tuning in also waits for the segment that it will start in, of sound and pictures alike, and
      * then for a fresh part.
      */
     private void catchUp(@Nullable PartedPlaylist playlist) throws Unavailable, InterruptedException {
@@ -152,15 +152,21 @@ final class LowLatencyHls {
         if (open == null) {
             return;
         }
-        int edge = parts.edge(next.track(), isTuningIn, request.patience());
+        int waiting = last == null ? 0 : 1;
+parts.onCatchingUp(waiting);
+try {
+int edge = parts.edge(next.track(), isTuningIn, request.patience());
         open.onPublished(edge);
         vigil.hold(
                 request.patience(),
                 CATCH_UP,
                 _ -> open.hasPassed(edge) && (last == null || last.progress().stage() != Stage.GROWING),
                 this::awaitsIndex);
-        if (last != null) {
-            Contents before = vigil.anyIndex(request.patience());
+} finally {
+parts.onCatchingUp(-waiting);
+}
+if (last != null) {
+Contents before = vigil.hold(request.patience(), CATCH_UP, _ -> parts.hasCaughtUp(), this::awaitsIndex);
             PartedPlaylist now = before.parted(title, path);
             if (now != null) {
                 Directives fresh =

@@ -21,7 +21,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a low-latency source becomes at the origins. Its part target is a minute, so that no wait runs out on a busy machine. */
 class PublishedPartsTest extends ChannelStage {
@@ -96,8 +96,8 @@ class PublishedPartsTest extends ChannelStage {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anotherRunOfTheEncoderLeavesTheUnfinishedSegmentItsNumber(boolean hasAnotherPublisher) throws Exception {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void anotherRunOfTheEncoderLeavesTheUnfinishedSegmentItsNumber(boolean hasAnotherPublisher, boolean areForgotten) throws Exception {
         LiveChannel first = goOnAir();
         part("b0");
         awaitParts("1.0 INNER b0");
@@ -107,7 +107,10 @@ class PublishedPartsTest extends ChannelStage {
             start(encoder, "v.m3u8", true);
             pass(SEGMENT_MS);
         }
-        playlist = HEAD;
+        if (areForgotten) {
+cluster.signedParts.forEach(cluster.stored::remove);
+}
+playlist = HEAD;
         segment("x");
         segment("y");
         pass(3 * SEGMENT_MS);
@@ -118,6 +121,9 @@ class PublishedPartsTest extends ChannelStage {
                 .as("the new run's first number")
                 .isEqualTo(2);
         assertThat(text).containsSubsequence("#EXT-X-DISCONTINUITY", "y.m4s");
+var kept = before.segments().getLast();
+assertThat(kept.reference() == null || text.contains("#EXT-X-GAP") ? "a gap" : cluster.text("tv/" + kept.reference().path()) + " " + kept.durationMs())
+.isEqualTo(areForgotten ? "a gap" : "b0 1000");
         assertThat(index().notes()).containsEntry(TrackParts.NEXT_NOTE + "v.m3u8", text.contains("x.m4s") ? "4" : "3");
     }
 

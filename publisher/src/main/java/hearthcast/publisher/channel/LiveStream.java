@@ -299,7 +299,7 @@ public final class LiveStream {
         listing = new LiveListing(title, env.background(), live.notices);
         source.adopt(from);
         offeredIndexes = indexes.next();
-        live.parts.adopt(title);
+        live.parts.adopt(title, index, destination.store());
         live.parts.startAfter(indexes.next());
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;

@@ -449,7 +449,10 @@ final class LivePlaylist {
             window.landAt(hole.listedAs);
             track.leaveRoom((int) (from - oldest));
         }
-        List<Taken> taken = track.take(ready, restarted, null);
+        if (restarted && leap == null) {
+window.closeRun(path(), title.parts.remnant(track.track(), adopted));
+}
+List<Taken> taken = track.take(ready, restarted, null);
         if (adopted && !restarted && !history.owes()) {
             history.inherit(next, taken);
         }

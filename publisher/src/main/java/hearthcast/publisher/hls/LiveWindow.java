@@ -1,5 +1,10 @@
 package hearthcast.publisher.hls;
 
+import java.math.BigDecimal;
+import hearthcast.common.io.Crc;
+import hearthcast.publisher.read.Locator;
+import java.util.Objects;
+import hearthcast.publisher.parts.Remnant;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.Skipped;
@@ -199,7 +204,10 @@ final class LiveWindow {
     /** The players' number for the first segment of that run. */
     private long landing;
 
-    private final Sequel sequel = new Sequel();
+    /** What ends this run, if the next update begins another. */
+private @Nullable Entry closing;
+
+private final Sequel sequel = new Sequel();
     private boolean hasTaken;
     private boolean hasLeapt;
     private boolean isTakenOver;
@@ -421,7 +429,23 @@ final class LiveWindow {
                 .toList();
     }
 
-    /** The players' number after those that were adopted. */
+    /** The next update begins another run. It follows what players may have had of this one's unfinished segment. */
+void closeRun(String path, @Nullable Remnant remnant) {
+List<Entry> newest = run.isEmpty() ? carried : run;
+Entry gap = remnant == null || newest.isEmpty() ? null : fillersAfter(newest.getLast(), newest.getLast().sequence + 2).getFirst();
+if (gap == null || remnant == null || remnant.media().length == 0) {
+closing = gap;
+return;
+}
+String uri = Reference.prefixed(gap.uri.line.text(), "unfinished-" + Integer.toHexString(Crc.of(remnant.media())) + "-");
+Reference file = Reference.whole(Reference.Kind.SEGMENT, Locator.folderOf(path) + uri, null, path);
+closing = new Entry(gap.sequence, gap.sourceSequence, gap.discontinuities, false, gap.state, gap.mapKeys,
+List.of(new PlaylistLine(0, "#EXTINF:" + BigDecimal.valueOf(remnant.durationMs(), 3) + ",")),
+Listed.of(new PlaylistLine(0, uri), title.files.placeAside(file, remnant.media())),
+new Segment(file, 0, remnant.durationMs(), false), null);
+}
+
+/** The players' number after those that were adopted. */
     long nextAdopted() {
         return carried.isEmpty() ? 0 : carried.getLast().sequence + 1;
     }
@@ -823,7 +847,7 @@ final class LiveWindow {
                 if (jumps) {
                     seam = Seam.JOINED;
                     isSeam = discontinuous;
-                    sequence = last.sequence + Math.max(title.parts.mayHaveRunAhead() ? 2 : 1, ahead);
+                    sequence = last.sequence + Math.max(closing == null ? 1 : 2, ahead);
                     count = inStep;
                 }
             }
@@ -840,11 +864,8 @@ final class LiveWindow {
                 long ahead = hasGoneBack && title.hasFallback
                         ? title.seams.clearance(count, sequence - sourceSequence, length)
                         : 0;
-                fillers = fillersAfter(last, sourceSequence + ahead);
-                if (fillers.isEmpty() && title.parts.mayHaveRunAhead()) {
-                    // Players may have had the last run's parts under the next number.
-                    fillers = fillersAfter(last, sequence + 1);
-                }
+                Entry end = Objects.requireNonNullElse(closing, last);
+fillers = Stream.concat(Stream.ofNullable(closing), fillersAfter(end, sourceSequence + ahead).stream()).toList();
                 sequence += fillers.size();
             }
             addedDiscontinuities = count - sourceDiscontinuities;

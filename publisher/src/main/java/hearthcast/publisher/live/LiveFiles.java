@@ -461,7 +461,7 @@ public final class LiveFiles {
     }
 
     /** Places a segment whose sequence number is used, where only a manifest leads to it. */
-    synchronized Placed placeAside(Reference reference, byte[] content) {
+    public synchronized Placed placeAside(Reference reference, byte[] content) {
         Placed placed = new Placed();
         if (content.length == 0) {
             placed.pieces.add(inline(content));

@@ -1,5 +1,8 @@
 package hearthcast.publisher.parts;
 
+import hearthcast.publisher.upload.EditionStore;
+import java.util.function.IntFunction;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.PartHeader;
@@ -100,7 +103,9 @@ public final class LiveParts {
     private volatile boolean isAdmitted;
 
     private volatile long askMs = Long.MIN_VALUE;
-    private volatile boolean hasBeenListed;
+    
+/** By track, what the publisher before may have given players beyond its last index. */
+private volatile IntFunction<@Nullable Remnant> inherited = _ -> null;
 
     public LiveParts(Consumer<String> notices) {
         this.notices = notices;
@@ -131,16 +136,29 @@ public final class LiveParts {
         return !lanes.isEmpty();
     }
 
-    /** This publisher is to carry on an edition that is listed so. */
-    public void adopt(Title listed) {
-        hasBeenListed = listed.hasParts();
-        isAdmitted = hasBeenListed;
-    }
+    /** This publisher is to carry on that edition from that index. */
+public void adopt(Title listed, TitleIndex index, EditionStore origins) {
+isAdmitted = listed.hasParts();
+Map<Integer, TrackParts> stated = TrackParts.in(index);
+inherited = track -> {
+TrackParts last = stated.get(track);
+return last == null ? null : Remnant.leftAt(number -> origins.readPart(SegmentKey.of(listed.id(), Track.partsOf(track), number)), last);
+};
+}
 
-    /** Whether players may have had parts of a segment that no index lists, from this publisher or an earlier one. */
-    public boolean mayHaveRunAhead() {
-        return hasBeenListed;
-    }
+/**
+ * What players may have had of the segment after the track's last. Null for nothing. It alone may block.
+ *
+ * @param isAdopted whether another publisher took that last one
+ */
+public @Nullable Remnant remnant(int track, boolean isAdopted) {
+return isAdopted ? inherited.apply(track) : ownRemnant(track);
+}
+
+private synchronized @Nullable Remnant ownRemnant(int track) {
+Lane lane = lanes.get(track);
+return lane == null ? null : Remnant.of(lane.series.unsettled(lane.untaken));
+}
 
     /** Sends nothing until it is {@linkplain #open opened}, and then only numbers that so many indexes did not cover. */
     public synchronized void startAfter(int indexes) {
@@ -156,7 +174,7 @@ public final class LiveParts {
     /** This publisher writes that edition, and the origins have confirmed so many indexes of it. Call it as those change. */
     public synchronized void open(Title listed, int indexes, Outlet outlet) {
         opening = new Opening(listed, Math.min(Integer.MAX_VALUE, (long) indexes * NUMBERS_PER_INDEX), outlet);
-        hasBeenListed |= listed.hasParts();
+        
         lanes.values().forEach(this::followLead);
     }
 

@@ -106,6 +106,11 @@ public interface EditionStore {
     /** A stored segment's content. */
     byte @Nullable [] read(long key) throws IOException;
 
-    /** Deletes a live track's segments below a sequence number. */
+    /** The same for a live part, while origins have it. */
+default byte @Nullable [] readPart(long key) throws IOException {
+return read(key);
+}
+
+/** Deletes a live track's segments below a sequence number. */
     void trim(int title, int track, int beforeSequence) throws IOException;
 }
