@@ -21,7 +21,7 @@ public final class CmafChunks {
     private static final int RUN_FIELDS = 0x5;
     private static final int FIRST_FLAGS = 0x4;
     private static final int SAMPLE_FIELDS = 0xf00;
-    private static final int SAMPLE_DURATION = 0x100;
+    
     private static final int SAMPLE_FLAGS = 0x400;
 
     private static final int NOT_SYNC = 0x10000;
@@ -116,13 +116,7 @@ public final class CmafChunks {
             if (samples < 0 || (first + samples * apart) * FIELD_BYTES > run.end() - run.start()) {
                 throw new IOException("a run of samples is cut short");
             }
-            if ((flags & SAMPLE_DURATION) == 0) {
-                ticks += (double) samples * (double) byDefault(track, DEFAULT_DURATION, 3);
-            } else {
-                for (int sample = 0; sample < (int) samples; sample++) {
-                    ticks += (double) field(run, first + sample * apart);
-                }
-            }
+            ticks += Fragments.ticksOf(run, byDefault(track, DEFAULT_DURATION, 3));
         }
         if (ticks < 0 || ticks > Integer.MAX_VALUE) {
             throw new IOException("a fragment has no possible duration");

@@ -65,7 +65,7 @@ final class Fragments {
                 : word(header, 8 + ((flags & HAS_BASE) == 0 ? 0 : 8) + ((flags & HAS_DESCRIPTION) == 0 ? 0 : 4));
     }
 
-    private static double ticksOf(Box run, long usual) {
+    static double ticksOf(Box run, long usual) {
         long flags = word(run, 0);
         long samples = word(run, 4);
         if ((flags & HAS_DURATIONS) == 0) {
