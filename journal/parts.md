@@ -1,7 +1,7 @@
 # Parts: from origins to viewers
 
 **Problem.** A part of 0.5 s must be in the home 2 to 3 s after it is published, on the rung that its whole segment was promised on. Relays of whole segments
-took 2.5 s to reach the median relay, and noticed a dead parent only after seconds. Only the cores and the simulator have parts so far: see [what is back](unreleased-work.md).
+took 2.5 s to reach the median relay, and noticed a dead parent only after seconds. The last section is about the rest of their way.
 
 Figures are simulated, as refused / downgraded per 100,000 **live** requests. **o3** and **o2** are `final-low-latency-outage` at a third of its size, 3 and 2 s behind; **c3** and **c2** have
 no outage. Most steps had one seed, and runs are chaotic, so only large differences count.
@@ -76,3 +76,45 @@ The last two include other changes to the core, and gave whole segments the extr
 
 **Limits.** Where a third of the boxes have downlinks of 1.5 or 3 Mbps, they hold their parents' slots, and nearly everybody gets the lowest rung, though nobody is refused. A shard does not know a box's downlink.
 A joiner's pool is opened when it joins, on average 1 s before its first request, since all requests fall at one instant. With 70 ms, about one first segment in eight was on the lowest rung, and now one in twenty is.
+
+## On real processes
+
+115c91e9 [published parts](publishing-parts.md) and [served them](low-latency-players.md). Its readers, its numbering and its following of a growing segment came back nearly as they were. The rest is other:
+
+| Question | Now | In 115c91e9, or set aside |
+|---|---|---|
+| Where an index states parts | Among its notes, so no format changed. A note also has each playlist's next number, since counting would need its pages. | A field of its own, in the place that 0.6.0 gave to notes |
+| Where the directory has their length | After all else, and only in titles with parts. A scheduler of 0.6.0 would pack such a title otherwise than control, so the publisher asks the servers first. | In the middle of every title |
+| Boxes of 0.6.0 | Are not told to relay parts | Waiting until there are none, as parity does, would hold low latency up for as long as one old box runs. |
+| The gateway's playlist | It waits first, then finds the playlist as any other, and inserts the parts. So starts, pages, automatic streams and the rules for outages apply unchanged. | Wrote the playlist anew from the index's text |
+| A reload that cannot be met | The old playlist, as 0.6.0 gives in an outage | 503, as the specification asks |
+| An overtaken publisher's parts | Are taken. Their numbers are its own, and no later index leads to them. | Refused, by a second copy of the fence's terms |
+| Preload hints at the source | Not used. They save one round trip to the source. | 97 lines |
+| When a chunked file is whole | Once its parts have ended. Until then 0.6.0's wait for the next file holds, so the first segment that is followed may be whole already, and is passed over. | `GrowthWatch` |
+| What a fetched part may be | Only a container of sound or pictures. Text could carry half a credential in each of two parts, so subtitles have none. | A chunked answer or a later range was not judged. |
+
+**The reused number.** Players have parts under the number after the last listed one. A new run of the encoder must not get it, whichever publisher takes that run.
+The first fix was a gap of 1 ms, three lines on 0.6.0's fillers. Eight restarts under real players: hls.js counted each gap as its rung's error, and stayed on the lowest for good after the second. Shaka Player stood still for 8 to 14 s
+in each of the last six. So the parts become a short segment, and a successor reads them from the origins. Six restarts: both came back to the top rung each time, Shaka Player stood for at most 1.4 s, and hls.js for 7 s once and otherwise at most 2.6 s.
+Loads were 140 to 230. The short segment lies on the asset track, so the ladder's own numbers do not notice. The gap remains for when origins have forgotten the parts, which the last stated one shows.
+
+A third way to the same wrong answer was found by reading: the reader runs up to three segments ahead, so after a restart an index could lead to the old run's parts of a later segment. Those are now abandoned.
+
+**404 after 22 s.** The gateway remembered the cuts of ten segments. It now keeps 4,096, and cuts an old part from its segment. After a takeover no index states the open segment's parts, so they are checked against it by checksum, and the
+hinted part is its rest. Shaka Player had reported two errors there.
+
+**Starts decide the delay,** since hls.js and Shaka Player never catch up. Of the first four starts of hls.js, two were at 5.3 s:
+
+- It left the automatic stream, and fetched that segment again on a rung that no relay had. Each part waited 1.25 s for its last resort, one after another. They are now fetched together, and sooner.
+- The sound's first playlist took 2.1 s and the picture's 0.5 s, so it chose its place by a stale one. Each now waits for the other.
+
+The two changes were not measured apart. Their figures are in [the manual](../docs/low-latency.md#figures).
+
+**DASH** had shorter runs. In homes that had played before, dash.js was 2.96 s behind and Shaka Player 3.08 s, at a load of 105. In homes that had just booted they began at 4.4 and 3.2 s, and at a load of 260 at 4.9 and 5.3 s.
+A first MPD cannot wait for the parts as a first playlist does: Shaka Player seems to put its next reload off by as long as the last one took. Both went on through a takeover.
+
+**Left.**
+
+- An encoder's restart stops DASH players for about 10 s. After one of four, at a load of 280, dash.js went on fetching and showed nothing. That is not traced.
+- A standby whose encoder's window begins exactly at the next number has nothing to compare, and takes it for the same run, as it does without parts.
+- No delta updates; no line with delay or loss, no shortage, and no crowd with stripes were run on real processes this time.

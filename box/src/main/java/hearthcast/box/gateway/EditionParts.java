@@ -1,6 +1,5 @@
 package hearthcast.box.gateway;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,9 +36,9 @@ final class EditionParts {
     private static final Duration SLACK = Duration.ofMillis(1500);
 
     /** One that has changed rung there, or has just tuned in, needs parts that were due already, and may be on no relay. */
-private static final Duration HURRY = Duration.ofMillis(900);
+    private static final Duration HURRY = Duration.ofMillis(900);
 
-/** So that asking again after a refusal is never a busy loop. */
+    /** So that asking again after a refusal is never a busy loop. */
     private static final Executor AFTER_A_PAUSE =
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -70,9 +70,9 @@ private static final Duration HURRY = Duration.ofMillis(900);
     private final SequencedMap<Long, Parted> listed = new LinkedHashMap<>();
 
     /** How many first playlists are waiting for the parts that their players will start with. */
-private final AtomicInteger catchingUp = new AtomicInteger();
+    private final AtomicInteger catchingUp = new AtomicInteger();
 
-private volatile Map<Integer, TrackParts> stated = Map.of();
+    private volatile Map<Integer, TrackParts> stated = Map.of();
 
     /** The top tracks of ladders whose rungs can be mixed. */
     private volatile List<Integer> seamless = List.of();
@@ -148,28 +148,37 @@ private volatile Map<Integer, TrackParts> stated = Map.of();
     /** The viewer holds the request until the part is published. */
     CompletableFuture<Fetched> request(long key) {
         return request(key, duration(key).plus(SLACK));
-}
+    }
 
-private CompletableFuture<Fetched> request(long key, Duration deadline) {
-CompletableFuture<Fetched> part = segments.start(key, deadline, false)
+    private CompletableFuture<Fetched> request(long key, Duration deadline) {
+        CompletableFuture<Fetched> part = segments.start(key, deadline, false)
                 .exceptionallyComposeAsync(CompletableFuture::failedFuture, AFTER_A_PAUSE);
         var _ = part.isDone() ? part : part.whenComplete((_, _) -> news.tell());
         return part;
     }
 
     /** A part of this segment that has been published. Null if it cannot be had. Blocks. */
-@Nullable Fetched fetch(long key, int sequence, Patience patience) throws Unavailable, InterruptedException {
-int track = Track.segmentsOf(SegmentKey.track(key));
-boolean isNearEdge = ahead(track, sequence) >= -1;
-CompletableFuture<Fetched> part = isNearEdge ? request(key, HURRY) : request(key);
-// Players ask for them one after another, and each would wait as long for its last resort.
-Parted whole = listed(track, sequence);
-int end = whole == null || part.isDone() ? 0 : Math.min(whole.firstPart() + whole.parts().size(), SegmentKey.sequence(key) + GrowingSegment.MOST_AT_ONCE);
-for (int next = SegmentKey.sequence(key) + 1; next < end; next++) {
-var _ = request(SegmentKey.withSequence(key, next), isNearEdge ? HURRY.plus(duration(key).dividedBy(2)) : duration(key).plus(SLACK));
-}
-return await(key, part, patience);
-}
+    @Nullable
+    Fetched fetch(long key, int sequence, Patience patience) throws Unavailable, InterruptedException {
+        int track = Track.segmentsOf(SegmentKey.track(key));
+        boolean isNearEdge = ahead(track, sequence) >= -1;
+        CompletableFuture<Fetched> part = isNearEdge ? request(key, HURRY) : request(key);
+        // Players ask for them one after another, and each would wait as long for its last resort.
+        Parted whole = listed(track, sequence);
+        int end = whole == null || part.isDone()
+                ? 0
+                : Math.min(
+                        whole.firstPart() + whole.parts().size(),
+                        SegmentKey.sequence(key) + GrowingSegment.MOST_AT_ONCE);
+        for (int next = SegmentKey.sequence(key) + 1; next < end; next++) {
+            var _ = request(
+                    SegmentKey.withSequence(key, next),
+                    isNearEdge
+                            ? HURRY.plus(duration(key).dividedBy(2))
+                            : duration(key).plus(SLACK));
+        }
+        return await(key, part, patience);
+    }
 
     /** One that is only slow is tried again, since its whole segment would be slower still. */
     private @Nullable Fetched await(long key, CompletableFuture<Fetched> begun, Patience patience)
@@ -325,16 +334,16 @@ return await(key, part, patience);
     }
 
     /** @param change 1 as a first playlist begins to wait, and -1 as it ends */
-void onCatchingUp(int change) {
-catchingUp.addAndGet(change);
-news.tell();
-}
+    void onCatchingUp(int change) {
+        catchingUp.addAndGet(change);
+        news.tell();
+    }
 
-boolean hasCaughtUp() {
-return catchingUp.get() == 0;
-}
+    boolean hasCaughtUp() {
+        return catchingUp.get() == 0;
+    }
 
-/** Whether no player has lately asked for anything on this track's ladder. */
+    /** Whether no player has lately asked for anything on this track's ladder. */
     boolean isIdle(int track) {
         Long lastNs = askedNs.get(top(track));
         return lastNs == null

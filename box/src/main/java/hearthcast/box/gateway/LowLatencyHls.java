@@ -153,20 +153,21 @@ final class LowLatencyHls {
             return;
         }
         int waiting = last == null ? 0 : 1;
-parts.onCatchingUp(waiting);
-try {
-int edge = parts.edge(next.track(), isTuningIn, request.patience());
-        open.onPublished(edge);
-        vigil.hold(
-                request.patience(),
-                CATCH_UP,
-                _ -> open.hasPassed(edge) && (last == null || last.progress().stage() != Stage.GROWING),
-                this::awaitsIndex);
-} finally {
-parts.onCatchingUp(-waiting);
-}
-if (last != null) {
-Contents before = vigil.hold(request.patience(), CATCH_UP, _ -> parts.hasCaughtUp(), this::awaitsIndex);
+        parts.onCatchingUp(waiting);
+        try {
+            int edge = parts.edge(next.track(), isTuningIn, request.patience());
+            open.onPublished(edge);
+            vigil.hold(
+                    request.patience(),
+                    CATCH_UP,
+                    _ -> open.hasPassed(edge)
+                            && (last == null || last.progress().stage() != Stage.GROWING),
+                    this::awaitsIndex);
+        } finally {
+            parts.onCatchingUp(-waiting);
+        }
+        if (last != null) {
+            Contents before = vigil.hold(request.patience(), CATCH_UP, _ -> parts.hasCaughtUp(), this::awaitsIndex);
             PartedPlaylist now = before.parted(title, path);
             if (now != null) {
                 Directives fresh =

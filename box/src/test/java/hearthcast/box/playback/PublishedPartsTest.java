@@ -97,7 +97,8 @@ class PublishedPartsTest extends ChannelStage {
 
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
-    void anotherRunOfTheEncoderLeavesTheUnfinishedSegmentItsNumber(boolean hasAnotherPublisher, boolean areForgotten) throws Exception {
+    void anotherRunOfTheEncoderLeavesTheUnfinishedSegmentItsNumber(boolean hasAnotherPublisher, boolean areForgotten)
+            throws Exception {
         LiveChannel first = goOnAir();
         part("b0");
         awaitParts("1.0 INNER b0");
@@ -108,9 +109,9 @@ class PublishedPartsTest extends ChannelStage {
             pass(SEGMENT_MS);
         }
         if (areForgotten) {
-cluster.signedParts.forEach(cluster.stored::remove);
-}
-playlist = HEAD;
+            cluster.signedParts.forEach(cluster.stored::remove);
+        }
+        playlist = HEAD;
         segment("x");
         segment("y");
         pass(3 * SEGMENT_MS);
@@ -121,9 +122,12 @@ playlist = HEAD;
                 .as("the new run's first number")
                 .isEqualTo(2);
         assertThat(text).containsSubsequence("#EXT-X-DISCONTINUITY", "y.m4s");
-var kept = before.segments().getLast();
-assertThat(kept.reference() == null || text.contains("#EXT-X-GAP") ? "a gap" : cluster.text("tv/" + kept.reference().path()) + " " + kept.durationMs())
-.isEqualTo(areForgotten ? "a gap" : "b0 1000");
+        var kept = before.segments().getLast();
+        assertThat(
+                        kept.reference() == null || text.contains("#EXT-X-GAP")
+                                ? "a gap"
+                                : cluster.text("tv/" + kept.reference().path()) + " " + kept.durationMs())
+                .isEqualTo(areForgotten ? "a gap" : "b0 1000");
         assertThat(index().notes()).containsEntry(TrackParts.NEXT_NOTE + "v.m3u8", text.contains("x.m4s") ? "4" : "3");
     }
 

@@ -450,9 +450,9 @@ final class LivePlaylist {
             track.leaveRoom((int) (from - oldest));
         }
         if (restarted && leap == null) {
-window.closeRun(path(), title.parts.remnant(track.track(), adopted));
-}
-List<Taken> taken = track.take(ready, restarted, null);
+            window.closeRun(path(), title.parts.remnant(track.track(), adopted));
+        }
+        List<Taken> taken = track.take(ready, restarted, null);
         if (adopted && !restarted && !history.owes()) {
             history.inherit(next, taken);
         }

@@ -1,15 +1,11 @@
 package hearthcast.publisher.hls;
 
-import java.math.BigDecimal;
-import hearthcast.common.io.Crc;
-import hearthcast.publisher.read.Locator;
-import java.util.Objects;
-import hearthcast.publisher.parts.Remnant;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.Skipped;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
+import hearthcast.common.io.Crc;
 import hearthcast.publisher.hls.LiveHistory.Promises;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
@@ -21,12 +17,15 @@ import hearthcast.publisher.live.LiveSeams;
 import hearthcast.publisher.live.LiveSeams.Seam;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack.Taken;
+import hearthcast.publisher.parts.Remnant;
+import hearthcast.publisher.read.Locator;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.Playlist.Item;
 import hearthcast.publisher.read.PlaylistReader;
 import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition.Segment;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -41,6 +40,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -205,9 +205,9 @@ final class LiveWindow {
     private long landing;
 
     /** What ends this run, if the next update begins another. */
-private @Nullable Entry closing;
+    private @Nullable Entry closing;
 
-private final Sequel sequel = new Sequel();
+    private final Sequel sequel = new Sequel();
     private boolean hasTaken;
     private boolean hasLeapt;
     private boolean isTakenOver;
@@ -430,22 +430,32 @@ private final Sequel sequel = new Sequel();
     }
 
     /** The next update begins another run. It follows what players may have had of this one's unfinished segment. */
-void closeRun(String path, @Nullable Remnant remnant) {
-List<Entry> newest = run.isEmpty() ? carried : run;
-Entry gap = remnant == null || newest.isEmpty() ? null : fillersAfter(newest.getLast(), newest.getLast().sequence + 2).getFirst();
-if (gap == null || remnant == null || remnant.media().length == 0) {
-closing = gap;
-return;
-}
-String uri = Reference.prefixed(gap.uri.line.text(), "unfinished-" + Integer.toHexString(Crc.of(remnant.media())) + "-");
-Reference file = Reference.whole(Reference.Kind.SEGMENT, Locator.folderOf(path) + uri, null, path);
-closing = new Entry(gap.sequence, gap.sourceSequence, gap.discontinuities, false, gap.state, gap.mapKeys,
-List.of(new PlaylistLine(0, "#EXTINF:" + BigDecimal.valueOf(remnant.durationMs(), 3) + ",")),
-Listed.of(new PlaylistLine(0, uri), title.files.placeAside(file, remnant.media())),
-new Segment(file, 0, remnant.durationMs(), false), null);
-}
+    void closeRun(String path, @Nullable Remnant remnant) {
+        List<Entry> newest = run.isEmpty() ? carried : run;
+        Entry gap = remnant == null || newest.isEmpty()
+                ? null
+                : fillersAfter(newest.getLast(), newest.getLast().sequence + 2).getFirst();
+        if (gap == null || remnant == null || remnant.media().length == 0) {
+            closing = gap;
+            return;
+        }
+        String uri = Reference.prefixed(
+                gap.uri.line.text(), "unfinished-" + Integer.toHexString(Crc.of(remnant.media())) + "-");
+        Reference file = Reference.whole(Reference.Kind.SEGMENT, Locator.folderOf(path) + uri, null, path);
+        closing = new Entry(
+                gap.sequence,
+                gap.sourceSequence,
+                gap.discontinuities,
+                false,
+                gap.state,
+                gap.mapKeys,
+                List.of(new PlaylistLine(0, "#EXTINF:" + BigDecimal.valueOf(remnant.durationMs(), 3) + ",")),
+                Listed.of(new PlaylistLine(0, uri), title.files.placeAside(file, remnant.media())),
+                new Segment(file, 0, remnant.durationMs(), false),
+                null);
+    }
 
-/** The players' number after those that were adopted. */
+    /** The players' number after those that were adopted. */
     long nextAdopted() {
         return carried.isEmpty() ? 0 : carried.getLast().sequence + 1;
     }
@@ -865,7 +875,8 @@ new Segment(file, 0, remnant.durationMs(), false), null);
                         ? title.seams.clearance(count, sequence - sourceSequence, length)
                         : 0;
                 Entry end = Objects.requireNonNullElse(closing, last);
-fillers = Stream.concat(Stream.ofNullable(closing), fillersAfter(end, sourceSequence + ahead).stream()).toList();
+                fillers = Stream.concat(Stream.ofNullable(closing), fillersAfter(end, sourceSequence + ahead).stream())
+                        .toList();
                 sequence += fillers.size();
             }
             addedDiscontinuities = count - sourceDiscontinuities;

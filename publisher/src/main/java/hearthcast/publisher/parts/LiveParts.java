@@ -1,9 +1,7 @@
 package hearthcast.publisher.parts;
 
-import hearthcast.publisher.upload.EditionStore;
-import java.util.function.IntFunction;
-import hearthcast.client.index.TitleIndex;
 import hearthcast.BadInput;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.PartHeader;
 import hearthcast.core.catalog.SegmentKey;
@@ -12,6 +10,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.publisher.parts.PartFollower.Lead;
 import hearthcast.publisher.parts.PartSource.Made;
 import hearthcast.publisher.upload.EditionCatalogue;
+import hearthcast.publisher.upload.EditionStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,9 +103,9 @@ public final class LiveParts {
     private volatile boolean isAdmitted;
 
     private volatile long askMs = Long.MIN_VALUE;
-    
-/** By track, what the publisher before may have given players beyond its last index. */
-private volatile IntFunction<@Nullable Remnant> inherited = _ -> null;
+
+    /** By track, what the publisher before may have given players beyond its last index. */
+    private volatile IntFunction<@Nullable Remnant> inherited = _ -> null;
 
     public LiveParts(Consumer<String> notices) {
         this.notices = notices;
@@ -137,28 +137,31 @@ private volatile IntFunction<@Nullable Remnant> inherited = _ -> null;
     }
 
     /** This publisher is to carry on that edition from that index. */
-public void adopt(Title listed, TitleIndex index, EditionStore origins) {
-isAdmitted = listed.hasParts();
-Map<Integer, TrackParts> stated = TrackParts.in(index);
-inherited = track -> {
-TrackParts last = stated.get(track);
-return last == null ? null : Remnant.leftAt(number -> origins.readPart(SegmentKey.of(listed.id(), Track.partsOf(track), number)), last);
-};
-}
+    public void adopt(Title listed, TitleIndex index, EditionStore origins) {
+        isAdmitted = listed.hasParts();
+        Map<Integer, TrackParts> stated = TrackParts.in(index);
+        inherited = track -> {
+            TrackParts last = stated.get(track);
+            return last == null
+                    ? null
+                    : Remnant.leftAt(
+                            number -> origins.readPart(SegmentKey.of(listed.id(), Track.partsOf(track), number)), last);
+        };
+    }
 
-/**
- * What players may have had of the segment after the track's last. Null for nothing. It alone may block.
- *
- * @param isAdopted whether another publisher took that last one
- */
-public @Nullable Remnant remnant(int track, boolean isAdopted) {
-return isAdopted ? inherited.apply(track) : ownRemnant(track);
-}
+    /**
+     * What players may have had of the segment after the track's last. Null for nothing. It alone may block.
+     *
+     * @param isAdopted whether another publisher took that last one
+     */
+    public @Nullable Remnant remnant(int track, boolean isAdopted) {
+        return isAdopted ? inherited.apply(track) : ownRemnant(track);
+    }
 
-private synchronized @Nullable Remnant ownRemnant(int track) {
-Lane lane = lanes.get(track);
-return lane == null ? null : Remnant.of(lane.series.unsettled(lane.untaken));
-}
+    private synchronized @Nullable Remnant ownRemnant(int track) {
+        Lane lane = lanes.get(track);
+        return lane == null ? null : Remnant.of(lane.series.unsettled(lane.untaken));
+    }
 
     /** Sends nothing until it is {@linkplain #open opened}, and then only numbers that so many indexes did not cover. */
     public synchronized void startAfter(int indexes) {
@@ -174,7 +177,7 @@ return lane == null ? null : Remnant.of(lane.series.unsettled(lane.untaken));
     /** This publisher writes that edition, and the origins have confirmed so many indexes of it. Call it as those change. */
     public synchronized void open(Title listed, int indexes, Outlet outlet) {
         opening = new Opening(listed, Math.min(Integer.MAX_VALUE, (long) indexes * NUMBERS_PER_INDEX), outlet);
-        
+
         lanes.values().forEach(this::followLead);
     }
 

@@ -130,12 +130,12 @@ final class PartSeries {
     }
 
     /** The parts so far of a segment that has not been settled. */
-List<Made> unsettled(int sequence) {
-Begun segment = begun.get(sequence);
-return segment == null ? List.of() : List.copyOf(segment.parts);
-}
+    List<Made> unsettled(int sequence) {
+        Begun segment = begun.get(sequence);
+        return segment == null ? List.of() : List.copyOf(segment.parts);
+    }
 
-/** How long a segment is that has had its last part, and has not been settled. Otherwise -1. */
+    /** How long a segment is that has had its last part, and has not been settled. Otherwise -1. */
     long wholeBytes(int sequence) {
         Begun segment = begun.get(sequence);
         return segment == null || segment.last != Role.LAST

@@ -1,14 +1,14 @@
 package hearthcast.publisher.parts;
 
-import java.util.ArrayList;
 import hearthcast.BadInput;
+import hearthcast.client.index.TrackParts;
+import hearthcast.core.catalog.PartHeader;
+import hearthcast.publisher.parts.PartSource.Made;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import hearthcast.core.catalog.PartHeader;
-import hearthcast.client.index.TrackParts;
-import hearthcast.publisher.parts.PartSource.Made;
 
 /**
  * What players may have had, in parts, of a segment that its encoder never finished. It has to keep its number, and is listed as
@@ -46,7 +46,9 @@ public record Remnant(byte[] media, int durationMs) {
                 }
             }
             // Origins forget the oldest first.
-            boolean isCertain = !parts.isEmpty() || (!stated.recent().isEmpty() && origins.read(stated.recent().getLast().firstPart()) != null);
+            boolean isCertain = !parts.isEmpty()
+                    || (!stated.recent().isEmpty()
+                            && origins.read(stated.recent().getLast().firstPart()) != null);
             return isCertain ? of(parts) : UNKNOWN;
         } catch (IOException | BadInput _) {
             return UNKNOWN;

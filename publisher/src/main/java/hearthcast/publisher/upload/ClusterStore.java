@@ -161,14 +161,14 @@ final class ClusterStore implements EditionStore {
     @Override
     public byte @Nullable [] read(long key) throws IOException {
         return contentOf(key, origins.read(key));
-}
+    }
 
-@Override
-public byte @Nullable [] readPart(long key) throws IOException {
-return contentOf(key, origins.readPart(key));
-}
+    @Override
+    public byte @Nullable [] readPart(long key) throws IOException {
+        return contentOf(key, origins.readPart(key));
+    }
 
-private byte @Nullable [] contentOf(long key, @Nullable Segment segment) {
+    private byte @Nullable [] contentOf(long key, @Nullable Segment segment) {
         // An origin whose directory is behind may still hold an earlier edition under this id.
         Manifest claim = segment == null ? null : Manifest.parse(segment.manifest());
         return segment == null || claim == null || catalogue.isOfOtherEdition(key, claim.nonce())

@@ -107,10 +107,10 @@ public interface EditionStore {
     byte @Nullable [] read(long key) throws IOException;
 
     /** The same for a live part, while origins have it. */
-default byte @Nullable [] readPart(long key) throws IOException {
-return read(key);
-}
+    default byte @Nullable [] readPart(long key) throws IOException {
+        return read(key);
+    }
 
-/** Deletes a live track's segments below a sequence number. */
+    /** Deletes a live track's segments below a sequence number. */
     void trim(int title, int track, int beforeSequence) throws IOException;
 }

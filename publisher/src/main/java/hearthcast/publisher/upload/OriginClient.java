@@ -414,11 +414,14 @@ public final class OriginClient implements AutoCloseable {
     }
 
     /** The same for a live part. */
-public @Nullable Segment readPart(long key) throws IOException {
-return calls.onKeepers(SegmentKey.title(key), origin -> OtherOrigins.partCopy(watch, origin, key)).stream().flatMap(List::stream).findFirst().orElse(null);
-}
+    public @Nullable Segment readPart(long key) throws IOException {
+        return calls.onKeepers(SegmentKey.title(key), origin -> OtherOrigins.partCopy(watch, origin, key)).stream()
+                .flatMap(List::stream)
+                .findFirst()
+                .orElse(null);
+    }
 
-/** Deletes the segments that have left a live track's window. An origin that misses this gets the next, and a slow disk is not waited for. */
+    /** Deletes the segments that have left a live track's window. An origin that misses this gets the next, and a slow disk is not waited for. */
     public void trim(int title, int track, int beforeSequence) throws IOException {
         String query = "?title=" + title + "&track=" + track + "&before=" + beforeSequence;
         long floor = SegmentKey.of(title, track, beforeSequence);

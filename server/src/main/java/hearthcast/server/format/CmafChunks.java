@@ -21,7 +21,7 @@ public final class CmafChunks {
     private static final int RUN_FIELDS = 0x5;
     private static final int FIRST_FLAGS = 0x4;
     private static final int SAMPLE_FIELDS = 0xf00;
-    
+
     private static final int SAMPLE_FLAGS = 0x400;
 
     private static final int NOT_SYNC = 0x10000;

@@ -177,10 +177,10 @@ public final class OtherOrigins {
     /** The same for a live part, which waits for no disk. */
     List<Segment> partCopy(Server peer, long key) throws IOException {
         return partCopy(watch, peer, key);
-}
+    }
 
-public static List<Segment> partCopy(OriginWatch watch, Server origin, long key) throws IOException {
-return decoded(origin, watch.call(origin, "GET", PartRoutes.COPIES + "?key=" + key, new byte[0]));
+    public static List<Segment> partCopy(OriginWatch watch, Server origin, long key) throws IOException {
+        return decoded(origin, watch.call(origin, "GET", PartRoutes.COPIES + "?key=" + key, new byte[0]));
     }
 
     /** The links that the peer has for these keys, unverified. */
