@@ -77,6 +77,23 @@ class StrainTest {
         assertThat(watchLive(origin, crowd, 3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
     }
 
+    /** No record could show that its box had a slot for it. */
+    @Test
+    void aLeaseWhoseFirstBytesComeOnlyOnceItIsOverIsNotUsed() {
+        stage.transport.script = Scripted::complete;
+        lateMs(10_000);
+        int before = stage.transport.transfers.size();
+        int leases = stage.leases.size();
+        stage.path = arrival -> stage.after(2_200_000, arrival);
+        viewer.request(SegmentKey.of(0, 0, sequence), 20_000_000, false, true, new Ending());
+        stage.runMs(5_000);
+
+        assertThat(stage.leases).hasSize(leases);
+        assertThat(stage.transport.transfers.subList(before, stage.transport.transfers.size()))
+                .isNotEmpty()
+                .allMatch(transfer -> transfer.provenBytes <= 0);
+    }
+
     private List<Ending> watchLive(Origin origin, List<Home> crowd, int segments) {
         List<Ending> endings = new ArrayList<>();
         for (int left = segments; left > 0; left--, sequence++) {
