@@ -26,9 +26,16 @@ final class Bottleneck implements Transport {
     private static final int OPENING_COST = 8;
 
     private static final long RETRY_US = 200_000;
+    private static final double YIELD_US = 200_000;
 
     double packetsPerS = Double.MAX_VALUE;
-    long offeredPackets;
+    long offeredPackets; int[] dbg=new int[2];
+
+    /** Above this queue all sources slow down, as the real path's do at full size. */
+    long yieldsAtUs = Long.MAX_VALUE;
+
+    private double slowness = 1;
+    private long slowedUs;
 
     private final Stage stage;
     private final long longestQueueUs;
@@ -41,6 +48,22 @@ final class Bottleneck implements Transport {
 
     void carry(Runnable datagram) {
         send(1, datagram);
+    }
+
+    /** A timer waits in the queue, but is never dropped, and costs next to nothing. */
+    void await(Runnable timer) {
+        stage.after(queueUs(), timer);
+    }
+
+    private long queueUs() {
+        return (long) Math.max(0, freeAtUs - stage.nowUs);
+    }
+
+    private long pieceUs() {
+        double excess = Math.min(1, (double) queueUs() / (double) yieldsAtUs - 1);
+        slowness = Math.clamp(slowness * Math.exp(excess * (double) (stage.nowUs - slowedUs) / YIELD_US), 1, 10);
+        slowedUs = stage.nowUs;
+        return (long) (slowness * PIECE_US);
     }
 
     @Override
@@ -89,7 +112,7 @@ final class Bottleneck implements Transport {
         private boolean stopped;
 
         Connection(Ticket ticket, int first, int end, Listener listener) {
-            this.ticket = ticket;
+            this.ticket = ticket; dbg[hearthcast.core.catalog.SegmentKey.track(ticket.segment())==0?0:1]++;
             this.first = first;
             this.end = end;
             this.listener = listener;
@@ -164,7 +187,7 @@ final class Bottleneck implements Transport {
                 });
             }
             if (!stopped && sentPieces < pieces) {
-                stage.after(PIECE_US, this::sendPiece);
+                stage.after(pieceUs(), stage.processor == null ? this::sendPiece : () -> await(this::sendPiece));
             }
         }
 

@@ -8,6 +8,7 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.core.gateway.Guide;
 import hearthcast.core.viewer.Refusal;
 import hearthcast.core.viewer.Requester;
 import hearthcast.protocol.transfer.Segment;
@@ -45,6 +46,7 @@ final class Evening {
     private final Stage stage = new Stage(SHARD_A, SHARD_B);
     private final Bottleneck bottleneck;
     private Period period = new Period();
+    private boolean isSteered;
 
     /** Unless {@code asksToo}, only the way between homes is narrow, and the way to the shards stays clear. */
     Evening(long longestQueueUs, boolean asksToo) {
@@ -70,8 +72,21 @@ final class Evening {
         for (int viewer = 0; viewer < VIEWERS; viewer++) {
             Home home = stage.viewer(BOXES + 1 + viewer);
             int from = viewer * (SEGMENTS / 2) / VIEWERS;
-            stage.after((long) viewer * SEGMENT_US / VIEWERS, () -> watch(home, from));
+            stage.after((long) viewer * SEGMENT_US / VIEWERS, () -> watch(home, new Guide(0, home::outlook, () -> stage.nowUs), from));
         }
+    }
+
+    /** From now on the queue is for a processor that all homes share, so that their timers wait in it too. */
+    Evening onOneProcessor(long sourcesYieldAtUs) {
+        stage.processor = bottleneck::await;
+        bottleneck.yieldsAtUs = sourcesYieldAtUs;
+        return this;
+    }
+
+    /** Players name their rungs as the gateway advises, and are read ahead for. Call it before the first period. */
+    Evening steered() {
+        isSteered = true;
+        return this;
     }
 
     /** Requests still open at the end are added to the result as later periods run. */
@@ -91,12 +106,16 @@ final class Evening {
         return new Track(kbps, kbps * 500, SEGMENT_US / 1_000, SEGMENTS, lower);
     }
 
-    private void watch(Home home, int sequence) {
+    private void watch(Home home, Guide guide, int sequence) {
         Period tally = period;
         long asked = SegmentKey.of(0, 0, sequence);
         long deadlineUs = stage.nowUs + SEGMENT_US;
         tally.requests++;
-        home.request(asked, SEGMENT_US, false, true, new Requester() {
+        Title film = stage.catalog.title(0);
+        home.readAhead(isSteered ? 6 * SEGMENT_US : 0);
+        boolean isFirst = isSteered && guide.moveTo(film, sequence);
+        int track = isSteered ? guide.advised() : 0;
+        home.request(SegmentKey.onTrack(asked, track), SEGMENT_US, isFirst, !isSteered, new Requester() {
             @Override
             public void onPlayed(long segment, Segment content, int centralBytes) {
                 tally.downgraded += segment == asked ? 0 : 1;
@@ -109,6 +128,9 @@ final class Evening {
                 tally.late += stage.nowUs > deadlineUs ? 1 : 0;
             }
         });
-        stage.after(SEGMENT_US, () -> watch(home, sequence + 1));
+        if (isSteered) {
+            guide.onRequested(film, track, sequence);
+        }
+        stage.after(SEGMENT_US, () -> watch(home, guide, sequence + 1));
     }
 }

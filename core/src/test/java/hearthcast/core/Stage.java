@@ -135,6 +135,9 @@ final class Stage implements Directory {
     /** How late the timers of the node at each address are. */
     final Map<Long, Long> lateUs = new HashMap<>();
 
+    /** Runs homes' timers that are not urgent, if they share a processor. */
+    Consumer<Runnable> processor;
+
     /** The addresses of nodes so far behind that only their urgent timers go off. */
     final Set<Long> backlogged = new HashSet<>();
 
@@ -568,6 +571,7 @@ final class Stage implements Directory {
         private long leadUs = 100_000_000 + Math.floorMod(Scatter.mix(order++), 1_000_000_000L);
         private Node node;
         private long wakeUs = Long.MAX_VALUE;
+        private long queuedWakeUs = Long.MAX_VALUE;
         private long wokenUs;
         private int wakesAtOnce;
 
@@ -623,7 +627,9 @@ final class Stage implements Directory {
 
         @Override
         public void wakeAt(long atUs) {
-            if (!backlogged.contains(address)) {
+            if (processor != null && node instanceof Home) {
+                queueWake(atUs);
+            } else if (!backlogged.contains(address)) {
                 wakeUrgentlyAt(atUs);
             }
         }
@@ -651,6 +657,23 @@ final class Stage implements Directory {
             }
         }
 
+        private void queueWake(long atUs) {
+            if (atUs < queuedWakeUs) {
+                queuedWakeUs = atUs;
+                Runnable wake = () -> {
+                    if (queuedWakeUs == atUs) {
+                        queuedWakeUs = Long.MAX_VALUE;
+                        node.onWake();
+                    }
+                };
+                events.add(new Event(atUs - leadUs, order++, () -> {
+                    if (queuedWakeUs == atUs) {
+                        processor.accept(wake);
+                    }
+                }));
+            }
+        }
+
         private void wake(long atUs) {
             if (wakeUs == atUs && hosts.get(address) == this) {
                 wakes++;
@@ -660,6 +683,7 @@ final class Stage implements Directory {
                 }
                 wokenUs = nowUs;
                 wakeUs = Long.MAX_VALUE;
+                queuedWakeUs = Long.MAX_VALUE;
                 node.onWake();
             }
         }

@@ -1,6 +1,7 @@
 package hearthcast.core.pool;
 
 import hearthcast.protocol.Env;
+import hearthcast.protocol.Times;
 
 /**
  * The viewer's timer, and how late it has been ringing. On a host that is short of CPU, bytes and answers wait unread
@@ -33,7 +34,7 @@ public final class Alarm {
 
     /** Whether the processor is overloaded, so that each wake is dear. */
     public boolean isStrained() {
-        return strain.isOn(env.nowUs());
+        return strain.isOn();
     }
 
     public void onWake() {
@@ -44,6 +45,9 @@ public final class Alarm {
         peakUs = lateUs(now);
         peakAtUs = now;
         dueUs = NEVER;
+        if (strain.probeUs() != Times.NEVER) {
+            wakeAt(strain.probeUs());
+        }
     }
 
     /** The worst lateness of the last seconds, counting a wake that is overdue right now. */

@@ -357,6 +357,7 @@ public abstract class Download {
         }
         while (lacked(covered) != 0
                 && nowUs >= home.alarm.strain.restsUntilUs()
+                && (rung == 0 || !home.alarm.isStrained() || rank(nowUs).isAbove(Rank.SOON))
                 && (ranges.isEmpty() || mayAddSource(nowUs) || needsAllAtOnce(nowUs) || awaitsTakeover())) {
             uncoveredUs = Math.min(uncoveredUs, nowUs);
             boolean pressed = isPressed(nowUs) && hedges(nowUs);

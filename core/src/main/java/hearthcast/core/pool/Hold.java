@@ -34,22 +34,8 @@ final class Hold {
         return nowUs - untilUs < lengths.waryUs;
     }
 
-    long lengthUs() {
-        return lengthUs;
-    }
-
-    long untilUs() {
-        return untilUs;
-    }
-
-    /** Draws its end afresh, about one length from now. */
-    void renew(long nowUs, long leastLengthUs) {
-        lengthen(nowUs, leastLengthUs);
-        untilUs = nowUs + Backoff.spread(lengthUs, random);
-    }
-
     /**
-     * The same, but its end never comes closer. It keeps one draw throughout: the latest of many would be nearly the same for
+     * Its end moves to about one length from now, and never comes closer. It keeps one draw throughout: the latest of many would be nearly the same for
      * all homes, and a crowd that returns together brings the overload back.
      */
     void extend(long nowUs, long leastLengthUs) {

@@ -58,12 +58,12 @@ public final class Jam {
     }
 
     public boolean isOn(long nowUs) {
-        return hold.isOn(nowUs) || strain.isOn(nowUs);
+        return hold.isOn(nowUs) || strain.isOn();
     }
 
     /** Whether the queue still stands. Once it has drained, a source that is silent has failed, and is left at once again. */
     public boolean delays(long nowUs) {
-        return (hold.isOn(nowUs) && promptRanges < PROMPT_RANGES) || strain.isOn(nowUs);
+        return (hold.isOn(nowUs) && promptRanges < PROMPT_RANGES) || strain.isOn();
     }
 
     /** How many segments may be read ahead beyond the least. */
@@ -168,7 +168,11 @@ public final class Jam {
         return Math.max(greetings.queueUs(trips, nowUs), bids.queueUs(trips, nowUs));
     }
 
+    /** A queue for the home's own processor is the strain's to answer, which lets go as soon as that has drained. */
     private void hold(long nowUs) {
+        if (strain.isFelt()) {
+            return;
+        }
         promptRanges = 0;
         // Behind a long queue, news of it is slow to come.
         hold.extend(nowUs, 4 * latestQueueUs(nowUs));

@@ -5,64 +5,113 @@ import hearthcast.protocol.Times;
 import java.util.random.RandomGenerator;
 
 /**
- * Whether the home's own processor is overloaded. No other source can help then, and every new try adds to the load, so each
- * that fails is followed by a longer rest. Homes that are being served go on at the least cost, and others wait their turn.
+ * How far the home's own processor is overloaded. No other source can help then, and every try adds to the load.
  *
- * <p>The sign is timers that ring late without a break, as CoDel tells a standing queue from a burst. One pause is no sign.
- * The values come from the drills in journal/full-hosts.md.
+ * <p>The sign is timers that ring late without a break, as CoDel tells a standing queue from a burst. It gives a share of the
+ * load to be shed, as in PIE (RFC 8033): one part follows the queue at once, and one grows for as long as the queue stands. The
+ * home gives way once that share passes a lot of its own, so homes on one processor shed only the excess, and come back one by
+ * one. Giving way is taking the lowest rung, and reading little ahead. Behind a long queue it also bids ever more seldom.
+ * The values come from the runs in journal/short-of-cpu.md.
  */
 final class Strain {
     private static final long LATE_US = 25_000;
-    private static final long STANDING_US = 500_000;
+    private static final long STANDING_US = 300_000;
     private static final int LATE_WAKES = 3;
 
-    private static final Hold.Lengths HOLD = new Hold.Lengths(3_000_000, 24_000_000, 40_000_000);
+    /** At this lateness every home gives way. */
+    private static final long VERY_LATE_US = 120_000;
 
-    /** Once the hold is at its longest, this much lateness is a sign. By the time of the usual one the host is past saving. */
+    /** Sources slow down before a queue is long, so for a while after a sign this much is one too. */
     private static final long WARY_LATE_US = 8_000;
 
-    /** Afterwards, the buffer grows by so many segments in the length of a hold. */
-    private static final int REGAINED_SEGMENTS = 3;
+    private static final long WARY_US = 30_000_000;
+
+    /** The lasting share grows by so much a second. It falls by the second figure, and ever faster by the third. */
+    private static final double RISE = 0.08;
+
+    private static final double FALL = 0.02;
+    private static final double BOLDNESS = 0.04;
+
+    /** While anything is shed, the queue is measured this often. */
+    private static final long PROBE_US = 250_000;
+
+    /** The buffer then grows by a segment in about this long. Refilling it at once would bring the load back. */
+    private static final long REGAIN_US = 4_000_000;
+
+    /** Bids are so many times as far apart as the queue is longer than this. */
+    private static final long LONG_QUEUE_US = 100_000;
+
+    private static final int BID_SPACING = 20;
 
     private static final long FIRST_REST_US = 250_000;
     private static final long LONGEST_REST_US = 8_000_000;
 
     private final RandomGenerator random;
-    private final Hold hold;
-    private int lateWakes;
-    private long lateSinceUs;
+
+    /** Drawn at the first sign, between 0 and 1. */
+    private double lot;
+
+    private long wokenUs = Times.LONG_AGO;
+    private long latestUs;
+    private long lateSinceUs = Times.NEVER;
+    private long standingUs;
+    private long signUs = Times.LONG_AGO;
+    private long clearSignUs = Times.LONG_AGO;
+    private long heldBackUs = Times.LONG_AGO;
+    private double lastingShare;
 
     private int rests;
     private boolean forgiven;
+    private long bidUs = Times.LONG_AGO;
     private long restsUntilUs = Times.LONG_AGO;
 
     Strain(RandomGenerator random) {
         this.random = random;
-        hold = new Hold(HOLD, random);
     }
 
-    boolean isOn(long nowUs) {
-        return hold.isOn(nowUs);
+    /** Whether it is to give way. */
+    boolean isOn() {
+        return share() > lot;
     }
 
-    /** By how many segments the buffer may have grown since it ended. Refilling it at once would bring the load back. */
+    /** Whether a slow reply or a silent source may be its own processor's doing. */
+    boolean isFelt() {
+        return share() > 0;
+    }
+
+    /** By how many segments the buffer may have grown since it last had to hold back. */
     long regainedSegments(long nowUs) {
-        return (nowUs - hold.untilUs()) / (hold.lengthUs() / REGAINED_SEGMENTS);
+        return (nowUs - heldBackUs) / (long) (REGAIN_US * (0.5 + lot));
     }
 
     /** Nothing new is tried until then. */
     long restsUntilUs() {
-        return restsUntilUs;
+        long apartUs = (long) ((0.5 + lot) * BID_SPACING * (double) (standingUs - LONG_QUEUE_US));
+        return apartUs <= 0 ? restsUntilUs : Math.max(restsUntilUs, bidUs + Math.min(apartUs, 2 * LONGEST_REST_US));
+    }
+
+    /** When to measure the queue again, if nothing else wakes the home sooner. */
+    long probeUs() {
+        return isFelt() ? wokenUs + PROBE_US : lateSinceUs != Times.NEVER ? wokenUs + STANDING_US / LATE_WAKES : Times.NEVER;
     }
 
     void onWake(long lateUs, long nowUs) {
-        boolean wary = hold.isWary(nowUs) && hold.lengthUs() == HOLD.mostUs();
-        lateSinceUs = lateWakes == 0 ? nowUs : lateSinceUs;
-        lateWakes = lateUs < (wary ? WARY_LATE_US : LATE_US) ? 0 : lateWakes + 1;
-        if (lateWakes >= LATE_WAKES && nowUs - lateSinceUs >= STANDING_US) {
-            lateWakes = 0;
-            hold.renew(nowUs, 0);
+        boolean isLate = lateUs >= (nowUs - clearSignUs < WARY_US ? WARY_LATE_US : LATE_US);
+        lateSinceUs = isLate ? Math.min(lateSinceUs, nowUs) : Times.NEVER;
+        boolean stands = isLate && nowUs - lateSinceUs >= STANDING_US;
+        standingUs = stands ? Math.min(lateUs, latestUs) : 0;
+        double seconds = Math.min(1, (double) (nowUs - wokenUs) / 1e6);
+        if (stands) {
+            lot = lot == 0 ? random.nextDouble() : lot;
+            signUs = nowUs;
+            clearSignUs = standingUs >= LATE_US ? nowUs : clearSignUs;
+            lastingShare = Math.min(1, lastingShare + RISE * seconds);
+        } else {
+            lastingShare = Math.max(0, lastingShare - (FALL + BOLDNESS * (double) (nowUs - signUs) / 1e6) * seconds);
         }
+        heldBackUs = isOn() ? nowUs : heldBackUs;
+        latestUs = lateUs;
+        wokenUs = nowUs;
     }
 
     /** An ask or a bid has brought nothing. */
@@ -74,6 +123,7 @@ final class Strain {
 
     /** After a failure, one bid at a time finds out whether things are better. */
     void onBid(long nowUs) {
+        bidUs = nowUs;
         if (rests > 0) {
             rest(nowUs);
         }
@@ -96,8 +146,12 @@ final class Strain {
         restsUntilUs = Times.LONG_AGO;
     }
 
+    private double share() {
+        return lastingShare + Math.max(0, (double) (standingUs - LATE_US) / (VERY_LATE_US - LATE_US));
+    }
+
     private void rest(long nowUs) {
-        if (isOn(nowUs)) {
+        if (isOn()) {
             restsUntilUs = nowUs + Backoff.spread(Backoff.doubled(FIRST_REST_US, rests++, LONGEST_REST_US), random);
         } else {
             rests = 0;
