@@ -29,7 +29,8 @@ final class Bottleneck implements Transport {
     private static final double YIELD_US = 200_000;
 
     double packetsPerS = Double.MAX_VALUE;
-    long offeredPackets; int[] dbg=new int[2];
+    long offeredPackets;
+    int[] dbg = new int[2];
 
     /** Above this queue all sources slow down, as the real path's do at full size. */
     long yieldsAtUs = Long.MAX_VALUE;
@@ -112,7 +113,8 @@ final class Bottleneck implements Transport {
         private boolean stopped;
 
         Connection(Ticket ticket, int first, int end, Listener listener) {
-            this.ticket = ticket; dbg[hearthcast.core.catalog.SegmentKey.track(ticket.segment())==0?0:1]++;
+            this.ticket = ticket;
+            dbg[hearthcast.core.catalog.SegmentKey.track(ticket.segment()) == 0 ? 0 : 1]++;
             this.first = first;
             this.end = end;
             this.listener = listener;

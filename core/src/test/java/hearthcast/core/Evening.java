@@ -72,7 +72,9 @@ final class Evening {
         for (int viewer = 0; viewer < VIEWERS; viewer++) {
             Home home = stage.viewer(BOXES + 1 + viewer);
             int from = viewer * (SEGMENTS / 2) / VIEWERS;
-            stage.after((long) viewer * SEGMENT_US / VIEWERS, () -> watch(home, new Guide(0, home::outlook, () -> stage.nowUs), from));
+            stage.after(
+                    (long) viewer * SEGMENT_US / VIEWERS,
+                    () -> watch(home, new Guide(0, home::outlook, () -> stage.nowUs), from));
         }
     }
 

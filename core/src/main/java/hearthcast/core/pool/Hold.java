@@ -1,6 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.protocol.Backoff;
 import hearthcast.protocol.Times;
 import java.util.random.RandomGenerator;
 

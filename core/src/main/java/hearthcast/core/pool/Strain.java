@@ -92,7 +92,9 @@ final class Strain {
 
     /** When to measure the queue again, if nothing else wakes the home sooner. */
     long probeUs() {
-        return isFelt() ? wokenUs + PROBE_US : lateSinceUs != Times.NEVER ? wokenUs + STANDING_US / LATE_WAKES : Times.NEVER;
+        return isFelt()
+                ? wokenUs + PROBE_US
+                : lateSinceUs != Times.NEVER ? wokenUs + STANDING_US / LATE_WAKES : Times.NEVER;
     }
 
     void onWake(long lateUs, long nowUs) {
