@@ -12,13 +12,8 @@ That changed no stored format. What servers need for each feature was then porte
 | [Rationed caches](small-caches.md), [premieres](premiere.md) | Back | |
 | [Slivers](slivers.md) | Back. Parity is now a mark on the title. | Titles of 0.5.0 and 0.6.0 have a nonce and no parity. |
 | [ISPs](isps.md) | Back, but for the table's `region` column and the dashboard's table | Enrolment and homes' reports on servers go by the region in a home's id. |
-<<<<<<< ours
-| [Parts](parts.md) | In the cores and the simulator only | Publisher and gateway have changed too much. Their faults were open: another publisher on another encoder run reuses a number, and listed parts get 404 after 22 s. |
-| [Viewing figures](viewing-figures.md), [device tokens](device-tokens.md) | Back, with new servers' halves | Left out: why bytes came from central, and limits on enrolments from one address. |
-=======
 | [Parts](parts.md#on-real-processes) | Back, with new hooks in the publisher and the gateway | Its two open faults are fixed: a reused number, and listed parts that got 404 after 22 s. |
-| Viewing figures, device tokens | In history, for later | |
->>>>>>> theirs
+| [Viewing figures](viewing-figures.md), [device tokens](device-tokens.md) | Back, with new servers' halves | Left out: why bytes came from central, and limits on enrolments from one address. |
 | The change for live joiners | Stays in history | Its revert had stopped half way, and failed two of `RelaysTest`. It had made `crowd-dense` refuse. |
 | `Appraisal`, and holds on pay | Stay in history | It cut a mint's MAC from 49 bits to 39, and missed its mark. An export after a restore could lack newer holds. |
 | Embargoes | Stay in history | Restores and origins' repair would both need rewriting for them. |
