@@ -6,6 +6,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.client.directory.Played;
+import hearthcast.client.viewing.ViewTally;
+import hearthcast.client.viewing.ViewSample;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
@@ -99,6 +105,25 @@ class HomeDirectoryTest {
 
             assertThat(home.findTitle("new")).isEqualTo(title(CatalogPage.IDS, "new"));
             assertThat(home.topology()).isSameAs(topology);
+        }
+    }
+
+    @Test
+    void aLookUpDoesNotPutOffTheSampleOfViewingThatWasDue() throws Exception {
+        Listing old = signed(cluster, 1, title(0, "old"));
+        new ScriptedScheduler(old, old, 4_000, rotations, 0, 0).serve(source, () -> {});
+        BlockingQueue<ViewSample> samples = new LinkedBlockingQueue<>();
+        source.route("POST", Played.ROUTE, Access.ANYONE, Played.MAX_REPORT_BYTES, request -> {
+            samples.addAll(request.json(Played.Report.class).viewing());
+            return AdminReply.empty();
+        });
+        try (HomeDirectory home = home()) {
+            home.reportAs(new Credentials(1, 0, cluster.initialMasterKey()));
+            home.played().viewing().add(0, ViewTally.STARTS, 1);
+            offer(signed(cluster, 2, title(0, "old"), title(CatalogPage.IDS, "new")));
+            assertThat(home.findTitle("new")).isNotNull();
+
+            assertThat(samples.poll(1, TimeUnit.MINUTES)).as("well before the next round of five minutes").isNotNull();
         }
     }
 

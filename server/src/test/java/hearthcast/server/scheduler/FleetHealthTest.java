@@ -87,6 +87,16 @@ class FleetHealthTest {
     }
 
     @Test
+    void boxesThatDoNotComeBackAfterUploadsWereOffAreAProblem() {
+        counters.add(ShardCounter.ASKS_FIRST, 500);
+        metrics.gauge("scheduler_uploads_resuming", "", () -> 1);
+        assertThat(fleet().problem()).isEmpty();
+
+        metrics.gauge(FleetHealth.BOXES_OVERDUE, "", () -> 1);
+        assertThat(fleet().problem()).get().asString().contains("none is lending");
+    }
+
+    @Test
     void aFleetThatHasJustGoneIsAProblemAtOnce() {
         counters.add(ShardCounter.ASKS_FIRST, 500);
         connect(Router.OPEN, 500, 0);
