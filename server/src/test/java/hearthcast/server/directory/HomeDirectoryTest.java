@@ -6,12 +6,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hearthcast.client.directory.Played;
-import hearthcast.client.viewing.ViewTally;
-import hearthcast.client.viewing.ViewSample;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.Metrics;
 import hearthcast.client.admin.ServerStatus;
@@ -32,7 +26,10 @@ import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.Played;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.client.viewing.ViewSample;
+import hearthcast.client.viewing.ViewTally;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
 import hearthcast.core.catalog.Title;
@@ -56,8 +53,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
@@ -123,7 +123,9 @@ class HomeDirectoryTest {
             offer(signed(cluster, 2, title(0, "old"), title(CatalogPage.IDS, "new")));
             assertThat(home.findTitle("new")).isNotNull();
 
-            assertThat(samples.poll(1, TimeUnit.MINUTES)).as("well before the next round of five minutes").isNotNull();
+            assertThat(samples.poll(1, TimeUnit.MINUTES))
+                    .as("well before the next round of five minutes")
+                    .isNotNull();
         }
     }
 
