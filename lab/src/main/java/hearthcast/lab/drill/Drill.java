@@ -67,7 +67,7 @@ public final class Drill {
         this.request = request;
         dir = new DrillDir(request.out().toAbsolutePath());
         scenario = Scenario.read(request.scenario());
-        if (scenario.events().stream().anyMatch(event -> event instanceof Event.Live show && show.partUs() > 0)) {
+        if (scenario.hasParts()) {
             throw new BadInput("part_s is for the simulator only, since servers do not list parts");
         }
         plan = new Sizing(scenario).plan(request, HostCapacity.local());

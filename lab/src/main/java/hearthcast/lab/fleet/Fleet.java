@@ -141,7 +141,7 @@ public final class Fleet {
         for (int region :
                 disks.keySet().stream().mapToInt(world::region).distinct().toArray()) {
             Region shards = rig.cluster().spec().topology(true).regions().get(region);
-            WarmCaches.deal(world, region, shards, true, (box, shelves) -> {
+            WarmCaches.deal(world, region, shards, true, true, (box, shelves) -> {
                 TokenCache disk = disks.get(box);
                 if (disk != null) {
                     disk.warm(shelves);

@@ -43,8 +43,12 @@ public record Scenario(
 
     /** No request's deadline is later. */
     public long lastDeadlineUs() {
-        boolean hasParts = events.stream().anyMatch(event -> event instanceof Event.Live show && show.partUs() > 0);
-        return durationUs + Math.max(viewers.deadlineUs(), hasParts ? Event.Live.LEAD_US + catalog.segmentUs() : 0);
+        return durationUs + Math.max(viewers.deadlineUs(), hasParts() ? Event.Live.LEAD_US + catalog.segmentUs() : 0);
+    }
+
+    /** Whether any of its channels comes in parts. */
+    public boolean hasParts() {
+        return events.stream().anyMatch(event -> event instanceof Event.Live show && show.partUs() > 0);
     }
 
     public Scenario withSeed(long other) {

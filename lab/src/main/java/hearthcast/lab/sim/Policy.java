@@ -36,6 +36,16 @@ public interface Policy {
         return false;
     }
 
+    /** Whether its warm caches are placed by when boxes are away by habit. Rivals are given that for free. */
+    default boolean startsFromPrediction() {
+        return true;
+    }
+
+    /** Whether its viewers can play a channel that comes in parts. */
+    default boolean takesParts() {
+        return false;
+    }
+
     /** Called on every start of a home. {@code box} is its disk, or null for a viewer. */
     HomeCore home(
             Env env, Credentials me, Directory directory, Transport transport, Witness witness, Home.@Nullable Box box);

@@ -29,6 +29,16 @@ public record ProductPolicy(String name, Tuning tuning) implements Policy {
     }
 
     @Override
+    public boolean startsFromPrediction() {
+        return tuning.prediction();
+    }
+
+    @Override
+    public boolean takesParts() {
+        return true;
+    }
+
+    @Override
     public HomeCore home(
             Env env,
             Credentials me,

@@ -118,6 +118,7 @@ final class Simulation {
                     region,
                     shards,
                     policy.takesSlivers(),
+                    policy.startsFromPrediction(),
                     (box, shelves) -> disks.get(box).cache().warm(shelves));
         });
         return disks;

@@ -43,11 +43,15 @@ public final class Simulator {
     private Consumer<Simulation> preparation = _ -> {};
 
     /**
-     * Refuses at once a scenario that cannot fit in this process.
+     * Refuses at once a scenario that cannot fit in this process, or that the policy cannot play.
      *
      * @param counters whether the log gets the cores' counters every 10 simulated seconds
      */
     public Simulator(Scenario scenario, Policy policy, PrintWriter log, boolean counters) {
+        if (scenario.hasParts() && !policy.takesParts()) {
+            throw new BadInput(policy.name() + " plays only whole segments, and " + scenario.name()
+                    + " has a channel in parts; leave out part_s to compare the two");
+        }
         this.policy = policy;
         this.log = log;
         this.counters = counters;

@@ -38,8 +38,12 @@ public final class WarmCaches {
 
     private WarmCaches() {}
 
-    /** Deals to every box of the region in order, so that all hosts agree; deals nothing if caches start cold. */
-    public static void deal(World world, int region, Region shards, boolean mayCut, Taker taker) {
+    /**
+     * Deals to every box of the region in order, so that all hosts agree; deals nothing if caches start cold.
+     *
+     * @param predicts whether scarce copies shun the boxes that are away at the peak by habit
+     */
+    public static void deal(World world, int region, Region shards, boolean mayCut, boolean predicts, Taker taker) {
         if (!world.scenario().catalog().warm()) {
             return;
         }
@@ -60,7 +64,7 @@ public final class WarmCaches {
             if (start.isScarce(own.stream()
                     .mapToDouble(box -> (double) world.offer(box).cacheBytes())
                     .sum())) {
-                rationed.put(shard, ration(world, own, start));
+                rationed.put(shard, ration(world, own, predicts, start));
             }
         });
         for (int box : boxes) {
@@ -100,9 +104,9 @@ public final class WarmCaches {
                 .filter(box -> world.providers().of(box).lends());
     }
 
-    private static Map<Long, Map<Integer, Integer>> ration(World world, List<Integer> boxes, RationedStart start) {
+    private static Map<Long, Map<Integer, Integer>> ration(World world, List<Integer> boxes, boolean predicts, RationedStart start) {
         for (int box : boxes) {
-            double awayAtPeak = world.history(box, World.EARLIEST_US, PEAK_S).awayShare(PEAK_S);
+            double awayAtPeak = predicts ? world.history(box, World.EARLIEST_US, PEAK_S).awayShare(PEAK_S) : 0;
             start.addBox(
                     world.id(box),
                     world.offer(box),

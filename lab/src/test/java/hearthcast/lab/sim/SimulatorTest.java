@@ -7,13 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.core.catalog.Region;
 import hearthcast.lab.report.Report;
 import hearthcast.lab.scenario.Scenario;
+import hearthcast.lab.world.WarmCaches;
+import hearthcast.lab.world.World;
 import hearthcast.protocol.Tuning;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +97,39 @@ class SimulatorTest {
         assertThatThrownBy(() -> simulator(parse(edited("boxes = 200", "boxes = 400000000"))))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining("GB of heap");
+    }
+
+    @Test
+    void rivalsRefuseAChannelInPartsBeforeTheyRun() {
+        Scenario inParts =
+                parse(SMALL, "at_s=8;kind='live_event';joins=5;over_s=5;for_s=20;behind_live_s=3;part_s=0.5");
+
+        for (String rival : List.of("tracker", "fastest-first")) {
+            assertThatThrownBy(() -> new Simulator(inParts, Policies.named(rival, Map.of()), QUIET, false))
+                    .isInstanceOf(BadInput.class)
+                    .hasMessageContainingAll(rival, "part_s");
+        }
+    }
+
+    @Test
+    void scarceCachesStartWithoutPredictionOnlyWhereItIsSwitchedOff() {
+        Scenario scarce = parse(edited(
+                "cache_gb = 4", "cache_gb = 0.15",
+                "cache_gb = 2", "cache_gb = 0.1",
+                "mean_online_s = 900000000", "mean_online_s = 40000",
+                "mean_offline_s = 1", "mean_offline_s = 9000"));
+        World world = new World(scarce, 1, 1);
+        Region shards = new Region("east", List.of(1L, 2L, 3L), 0);
+        Function<String, Map<Integer, Map<Integer, Integer>>> caches = policy -> {
+            Map<Integer, Map<Integer, Integer>> dealt = new HashMap<>();
+            boolean predicts = Policies.named(policy, Map.of()).startsFromPrediction();
+            WarmCaches.deal(world, 0, shards, false, predicts, dealt::put);
+            return dealt;
+        };
+
+        assertThat(caches.apply("hearthcast"))
+                .isEqualTo(caches.apply("tracker"))
+                .isNotEqualTo(caches.apply("no-prediction"));
     }
 
     @Test
