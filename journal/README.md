@@ -27,6 +27,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Playing whatever the line can carry](thin-lines.md)
 - [Overload](overload.md)
 - [Homes on a full processor](full-hosts.md)
+- [Ranking: how many viewers a byte serves, and how soon](ranking.md)
 - [Searching for bad worlds](bad-worlds.md)
 - [Making an unmodified player step down](steering-players.md)
 

@@ -262,10 +262,12 @@ public final class BoxAgent implements Source {
         }
 
         @Override
-        public void onUsed(Guest guest, int rung) {
+        public void onUsed(Guest guest, int rung, Rank claimed) {
             Copy copy = stock.copies.find(guest.reel);
-            if (copy instanceof Relay relay) {
-                relay.onUsed(rung, !guest.isForCopy(), link.nowUs());
+            if (copy instanceof Relay relay && guest.isForCopy()) {
+                relay.onPulled(rung, claimed, link.nowUs());
+            } else if (copy instanceof Relay relay) {
+                relay.onUsed(rung, true, link.nowUs());
             } else if (copy != null && (!guest.isForCopy() || stock.isBare())) {
                 // Where shelves stand behind them, copies that only feed each other are not in use.
                 copy.usedUs = link.nowUs();

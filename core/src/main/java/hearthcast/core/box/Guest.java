@@ -79,6 +79,10 @@ final class Guest {
         return Run.isForCopy(grant.mint());
     }
 
+    boolean relaysParts() {
+        return isForCopy() && reel.isOfParts();
+    }
+
     /** A new grant does not renew a home's allowance for a ladder. */
     void shareAllowanceOf(Guest other) {
         if (isSameHolderAs(other)) {

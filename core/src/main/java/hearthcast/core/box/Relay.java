@@ -9,6 +9,7 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.wire.Sizes;
 
 /**
  * Passes on one stripe of a channel, from memory, so that it never wears the flash. A root fetches it from an origin, and any
@@ -54,6 +55,9 @@ final class Relay extends Copy {
     /** If it lacks a part this long after it was published, it looks for others. */
     private static final long PART_STARVED_US = 1_200_000;
 
+    /** A root looks for others once origins have refused it one segment so often. Once is only the rush after a publication. */
+    private static final int TURNED_AWAY = 2;
+
     private final Cache cache;
     private final RootSupply supply;
     private final long[] wantedUs;
@@ -75,6 +79,9 @@ final class Relay extends Copy {
 
     private long watchedUs;
 
+    /** A root keeps grants on other roots while origins have lately turned it away, and pulls what they got in its place. */
+    private long turnedAwayUs = Times.LONG_AGO;
+
     /** After this it catches up only on spare slots, so that newcomers never take what the edge needs. */
     private long pressedUntilUs;
 
@@ -90,9 +97,9 @@ final class Relay extends Copy {
         patience = copier.home.random().nextDouble(0.5, 1.5);
     }
 
-    /** A lone rung may be a whole index, which is large, and which each viewer needs only as it joins. */
+    /** It may be a whole index, which is large, and which each viewer needs only as it joins. */
     boolean mayStopEarly(long nowUs) {
-        return reel.top() == 0 && isDeserted(nowUs - reel.periodUs());
+        return reel.isAside() && isDeserted(nowUs - reel.periodUs());
     }
 
     private boolean isDeserted(long nowUs) {
@@ -157,6 +164,19 @@ final class Relay extends Copy {
         wantedUs[rung] = Math.max(nowUs, wantedUs[rung]);
     }
 
+    /**
+     * Children pull parts, and claim a rank only while they lead to a viewer. So do other roots, always the highest. Those that
+     * pull from each other must not keep each other going.
+     */
+    void onPulled(int rung, Rank claimed, long nowUs) {
+        boolean mayBeMutual = claimed == Rank.RESCUE && seeksRoots(nowUs);
+        onUsed(rung, reel.isOfParts() && claimed != Rank.BACKGROUND && !mayBeMutual, nowUs);
+    }
+
+    private boolean seeksRoots(long nowUs) {
+        return nowUs - turnedAwayUs < Sizes.GRANT_LIFE_US && !isDeserted(nowUs);
+    }
+
     /** The rungs that have not been wanted for a while. */
     int unwanted(long nowUs) {
         int unwanted = 0;
@@ -203,7 +223,10 @@ final class Relay extends Copy {
             }
         }
         if (root) {
-            pool.setRoot();
+            if (!deserted && coming.stream().anyMatch(download -> download.originRefusals() >= TURNED_AWAY)) {
+                turnedAwayUs = nowUs;
+            }
+            pool.setRoot(seeksRoots(nowUs));
             if (nowUs >= askOriginUs && !pool.isNew()) {
                 askOriginUs = nowUs + reel.periodUs();
                 pool.askOriginForEdge();

@@ -32,7 +32,7 @@ final class Uploads implements Source {
         /** Those of this segment that the box can send. */
         long pieces(Reel reel, long segment);
 
-        void onUsed(Guest guest, int rung);
+        void onUsed(Guest guest, int rung, Rank claimed);
     }
 
     final SentByIsp sent = new SentByIsp();
@@ -86,7 +86,7 @@ final class Uploads implements Source {
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
         }
-        host.onUsed(guest, rung);
+        host.onUsed(guest, rung, ticket.plea().rank());
         Lease lease = new Lease(guest, ticket, rung, now, cutOff);
         if (!host.isLending() || !makeRoom(lease, now)) {
             return turnAway(HomeCounter.BUSY_REPLIES);
@@ -204,7 +204,10 @@ final class Uploads implements Source {
         }
 
         boolean outranks(Lease other, long nowUs) {
-            if (rank != other.rank) {
+            if (guest.relaysParts() && other.guest.relaysParts()) {
+                // Such a lease is over in a few round trips. Cutting it off would waste more of the slot than it saved.
+                return false;
+            } else if (rank != other.rank) {
                 return rank.isAbove(other.rank);
             }
             boolean muchSooner = rank.isAbove(Rank.COPY) && other.dueUs - nowUs > (dueUs - nowUs) * 3 / 2 + 500_000;

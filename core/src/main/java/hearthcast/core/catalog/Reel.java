@@ -256,6 +256,11 @@ public final class Reel {
         return title.tracks().stream().anyMatch(other -> bytes(0) * SMALL_RUNG <= other.segmentBytes());
     }
 
+    /** Whether it is a small track that stands alone beside the picture, as an index or sound does. */
+    public boolean isAside() {
+        return top() == 0 && isCheap();
+    }
+
     /** Whether shelves may hold this rung in slivers. */
     public boolean suitsSlivers(int rung) {
         return !title.live() && !isOfKeys() && Sliver.suits(title, tracks[rung]);

@@ -5,6 +5,8 @@ import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.guard.LiveViewers;
 import hearthcast.core.guard.RateCounter;
+import hearthcast.core.origin.Merit.Takers;
+import hearthcast.core.origin.Merit.Haste;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.auth.Rank;
@@ -18,35 +20,21 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rank of a transfer at an origin. The first copy of anything serves a crowd, so that of a lowest rung outranks
- * viewers; further copies could have come from it, and rank low. A viewer's word is believed within an allowance.
+ * Finds the {@link Merit} of a ticket. How soon is by its holder's word, which is believed within an allowance. For how many is by
+ * the origin's own count of the copies that it has sent: the first serves a crowd, and further ones could have come from it.
  */
 final class Precedence {
-    /** From the least. */
-    enum Level {
-        IDLE,
-        UPPER_SOON,
-        LOWEST_SOON,
-        UPPER_SEED,
-        LOWEST_SEED,
-        PROMISED,
-        LIVE_ROOT,
-        RESCUE,
-        FIRST_HERE,
-        FIRST
-    }
-
     /** Copies of a segment are counted for this long, or for the shorter time while more segments than this are. */
     private static final long COUNTED_US = 600_000_000;
 
     private static final long LEAST_COUNTED_US = 60_000_000;
     private static final int MOST_COUNTED = 1 << 16;
 
-    /** A root that was sent a stripe this long ago would have passed it on by now, so another may take its place. */
-    private static final long PASSED_ON_US = 700_000;
-
-    /** An on-demand segment that copies still wait for, this long after one was sent it, has not spread. */
+    /** What copies still wait for, so long after one was sent it, has not spread. Throngs and relays pass on pieces, and so are quicker. */
     private static final long SPREAD_US = 6_000_000;
+
+    private static final long THRONG_SPREAD_US = 3_000_000;
+    private static final long LEAST_RELAYED_US = 700_000;
 
     /** Sending those again may take this share of all bytes, and save up this many. Slow boxes would otherwise take the whole cap. */
     private static final double AGAIN_SHARE = 0.1;
@@ -58,8 +46,6 @@ final class Precedence {
 
     /** A copy's cheap lowest rung counts for this many times less against its allowance. */
     private static final int CHEAP_TIMES = 8;
-
-    private static final int MOST_TRIES = 3;
 
     /** In each window, a viewer's or a box's urgent transfers may have so many times its length to play. */
     private static final int WINDOW_MS = 8_000;
@@ -100,35 +86,29 @@ final class Precedence {
         this.directory = directory;
     }
 
-    Level of(Ticket ticket, Reel reel, int first, long nowUs) {
-        Pass pass = Pass.behind(ticket);
+    Merit of(Ticket ticket, Reel reel, int first, long nowUs) {
         int rung = reel.rung(ticket.segment());
-        boolean lowest = rung == 0;
-        Rank claimed = ticket.plea().rank();
-        if (pass.isForCopy()) {
-            Level level = ofCopy(pass, claimed, lowest, reel, copies.get(part(ticket, reel, first)), nowUs);
-            boolean believed = urgentByHome.count(~ticket.holder(), 0, nowUs) <= COPY_TIMES * WINDOW_MS / UNIT_MS;
-            return believed || level.compareTo(Level.LOWEST_SEED) < 0 ? level : Level.LOWEST_SEED;
-        } else if (claimed.isAbove(Rank.SOON)
-                && LiveViewers.waitsForRelays(reel, rung, ticket.plea().dueUs())) {
-            return Level.UPPER_SEED;
-        } else if (claimed.isAbove(Rank.SOON)
-                && urgentByHome.count(ticket.holder(), 0, nowUs) <= URGENT_TIMES * WINDOW_MS / UNIT_MS) {
-            return claimed == Rank.RESCUE && lowest
-                    ? Level.RESCUE
-                    : ticket.plea().dueUs() > DUE_NOW_US ? Level.LOWEST_SEED : Level.PROMISED;
+        int used = urgentByHome.count(account(ticket), 0, nowUs);
+        if (Pass.behind(ticket).isForCopy()) {
+            Merit merit = ofCopy(ticket, reel, copies.get(part(ticket, reel, first)), nowUs);
+            return used > COPY_TIMES * WINDOW_MS / UNIT_MS && merit.isAtLeast(Merit.NEED) ? Merit.NEED : merit;
         }
-        return Rank.SOON.isAbove(claimed) ? Level.IDLE : lowest ? Level.LOWEST_SOON : Level.UPPER_SOON;
+        Rank believed = ticket.plea().rank().atMost(used > URGENT_TIMES * WINDOW_MS / UNIT_MS ? Rank.SOON : Rank.RESCUE);
+        int dueUs = ticket.plea().dueUs();
+        boolean hasTime = rung == 0
+                ? believed != Rank.RESCUE
+                : dueUs > DUE_NOW_US || LiveViewers.waitsForRelays(reel, rung, dueUs);
+        return Merit.of(Takers.FEW, believed.isAbove(Rank.SOON) ? (hasTime ? Haste.DUE : Haste.NOW) : haste(believed), rung == 0);
     }
 
     /** Counts a transfer that was taken up, and returns what undoes that if it is cut off or missing. */
-    Runnable onTaken(Level level, Ticket ticket, Reel reel, int first, long nowUs) {
+    Runnable onTaken(Merit merit, Ticket ticket, Reel reel, int first, long nowUs) {
         Pass pass = Pass.behind(ticket);
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
         boolean lowest = reel.rung(ticket.segment()) == 0;
         playingMs /= pass.isForCopy() && lowest && !reel.isLive() && reel.isCheap() ? CHEAP_TIMES : 1;
-        int units = level.compareTo(Level.LOWEST_SEED) >= 0 ? (int) (playingMs / UNIT_MS) : 0;
-        urgentByHome.count(pass.isForCopy() ? ~ticket.holder() : ticket.holder(), units, nowUs);
+        int units = merit.isAtLeast(Merit.UPPER_NEED) ? (int) (playingMs / UNIT_MS) : 0;
+        urgentByHome.count(account(ticket), units, nowUs);
         double bytes = reel.bytes(ticket);
         againBytes = Math.min(MOST_AGAIN_BYTES, againBytes + AGAIN_SHARE * bytes);
         if (!pass.isForCopy()) {
@@ -140,56 +120,80 @@ final class Precedence {
             copies.pollFirstEntry();
         }
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));
-        Sent here = all.byPlace.computeIfAbsent(
-                place(pass, reel, isForThrong(ticket.plea().rank(), lowest)), _ -> new Sent());
-        againBytes -= level.compareTo(Level.LIVE_ROOT) >= 0 && here.count > 0 && !reel.isLive() ? bytes : 0;
+        Sent here = all.byPlace.computeIfAbsent(place(ticket, reel), _ -> new Sent());
+        againBytes -= merit.isAtLeast(Merit.CROWDS_NEED) && here.count >= firstCopies(ticket, reel) ? bytes : 0;
         all.count++;
         here.count++;
         here.atUs = nowUs;
-        here.holder = level == Level.IDLE ? here.holder : ticket.holder();
+        here.holder = merit == Merit.IDLE ? here.holder : ticket.holder();
         return () -> {
             all.count--;
             here.count--;
         };
     }
 
-    private Level ofCopy(Pass pass, Rank claimed, boolean lowest, Reel reel, @Nullable Copies made, long nowUs) {
-        Sent here = made == null ? null : made.byPlace.get(place(pass, reel, isForThrong(claimed, lowest)));
-        int sent = here == null ? 0 : here.count;
-        boolean first = made == null || made.count == 0;
-        boolean awaited = lowest && claimed == Rank.RESCUE;
-        List<Region> regions = directory.topology().regions();
-        int region = pass.region();
-        boolean cutOff = region < regions.size() && regions.get(region).inboundBytesPerS() == 0;
-        if (reel.isOfParts() && claimed.isAbove(Rank.SOON)) {
-            // There is no time for one root's copy to reach the children of another, so all roots rank as the first.
-            // Their children must rank lower. They come when roots are late, and would make them later.
-            Level upper = claimed == Rank.RESCUE ? Level.LIVE_ROOT : Level.PROMISED;
-            return !lowest ? upper : sent == 0 ? Level.FIRST_HERE : Level.RESCUE;
-        } else if (reel.isLive()) {
-            boolean retry = here != null && sent > 0 && sent < MOST_TRIES && nowUs - here.atUs > PASSED_ON_US;
-            if (first || retry || sent == 0) {
-                return awaited
-                        ? (first ? Level.FIRST : Level.FIRST_HERE)
-                        : first || retry || cutOff ? Level.LIVE_ROOT : Level.LOWEST_SEED;
-            }
-            return lowest && sent < 2 ? Level.RESCUE : Level.LOWEST_SEED;
-        } else if (isForThrong(claimed, lowest)) {
-            boolean leads = here == null
-                    || sent == 0
-                    || here.holder == pass.holder()
-                    || (nowUs - here.atUs > SPREAD_US / 2 && againBytes > 0);
-            throngUs = leads ? nowUs : throngUs;
-            return leads ? Level.LIVE_ROOT : Level.IDLE;
-        } else if (!first && !(sent == 0 && cutOff)) {
-            boolean stuck = here != null && nowUs - here.atUs > SPREAD_US && againBytes > 0;
-            return !awaited ? Level.IDLE : stuck ? Level.FIRST_HERE : Level.LOWEST_SEED;
-        } else if (lowest) {
-            // What nobody awaits yet goes ahead of viewers only if it is cheap.
-            boolean ahead = awaited || (pass.isCold() && reel.isCheap() && nowUs - throngUs > STANDING_BACK_US);
-            return awaited && first ? Level.FIRST : ahead ? Level.FIRST_HERE : Level.LOWEST_SEED;
+    private Merit ofCopy(Ticket ticket, Reel reel, @Nullable Copies made, long nowUs) {
+        Pass pass = Pass.behind(ticket);
+        boolean lowest = reel.rung(ticket.segment()) == 0;
+        Haste haste = haste(ticket.plea().rank());
+        // A relay that catches up does so for viewers who are behind.
+        haste = reel.isLive() && haste == Haste.AHEAD ? Haste.DUE : haste;
+        Sent here = made == null ? null : made.byPlace.get(place(ticket, reel));
+        boolean isAwaited = reel.isLive() ? haste != Haste.SOMETIME : haste == Haste.NOW;
+        boolean isFirst = made == null || made.count == 0;
+        if (!isFirst && !leads(ticket, reel, here) && !(isAwaited && hasNotSpread(ticket, reel, here, nowUs))) {
+            return Merit.of(Takers.NONE, reel.isLive() || (isAwaited && lowest) ? haste : Haste.SOON, lowest);
+        } else if (isAwaited || reel.isLive()) {
+            throngUs = isForThrong(ticket, reel) ? nowUs : throngUs;
+            return Merit.of(isFirst ? Takers.EVERYONE : Takers.CROWD, haste, lowest);
+        } else if (!pass.isCold() || haste == Haste.DUE) {
+            // Its viewer asks for itself when it must, and the next may never come.
+            return Merit.of(Takers.FEW, haste, lowest);
         }
-        return claimed == Rank.BACKGROUND ? Level.IDLE : claimed == Rank.AHEAD ? Level.LOWEST_SOON : Level.UPPER_SEED;
+        // In a cold fleet every viewer to come will lack it. A lowest rung that is cheap is not left until they do.
+        boolean isAhead = lowest && reel.isCheap() && nowUs - throngUs > STANDING_BACK_US;
+        return Merit.of(Takers.CROWD, isAhead ? Haste.NOW : haste, lowest);
+    }
+
+    /** Whether it is the first copy in a place that does not count on those elsewhere. */
+    private boolean leads(Ticket ticket, Reel reel, @Nullable Sent here) {
+        List<Region> regions = directory.topology().regions();
+        int region = Pass.behind(ticket).region();
+        boolean isCutOff = region < regions.size() && regions.get(region).inboundBytesPerS() == 0;
+        boolean isFirstHere = here == null || here.count < firstCopies(ticket, reel);
+        return isForThrong(ticket, reel)
+                ? isFirstHere || (here != null && here.holder == ticket.holder())
+                : isFirstHere && (reel.isLive() || isCutOff);
+    }
+
+    private boolean hasNotSpread(Ticket ticket, Reel reel, @Nullable Sent here, long nowUs) {
+        long spreadUs = reel.isLive()
+                ? Math.max(LEAST_RELAYED_US, reel.periodUs() / 2)
+                : isForThrong(ticket, reel) ? THRONG_SPREAD_US : SPREAD_US;
+        return here != null && nowUs - here.atUs > spreadUs && againBytes > 0;
+    }
+
+    /**
+     * Every stripe's tree needs a small rung whole. With parts there is no time to get it from another tree, and a ticket does not
+     * say which it is for.
+     */
+    private static int firstCopies(Ticket ticket, Reel reel) {
+        return reel.isOfParts() && reel.chunks(reel.rung(ticket.segment()), 0) == -1 ? Reel.STRIPES : 1;
+    }
+
+    private static Haste haste(Rank claimed) {
+        return switch (claimed) {
+            case BACKGROUND -> Haste.SOMETIME;
+            case AHEAD -> Haste.AHEAD;
+            case SOON -> Haste.SOON;
+            case COPY, NEEDED -> Haste.DUE;
+            case RESCUE -> Haste.NOW;
+        };
+    }
+
+    /** A household's copies are counted apart from its player. */
+    private static long account(Ticket ticket) {
+        return Pass.behind(ticket).isForCopy() ? ~ticket.holder() : ticket.holder();
     }
 
     private static Part part(Ticket ticket, Reel reel, int first) {
@@ -197,12 +201,13 @@ final class Precedence {
     }
 
     /** Each shard's relays feed each other, and so do a whole region's copies. A throng's do not count on others. */
-    private static int place(Pass pass, Reel reel, boolean isForThrong) {
-        return reel.isLive() ? pass.shard() : isForThrong ? ~pass.region() : pass.region();
+    private static int place(Ticket ticket, Reel reel) {
+        Pass pass = Pass.behind(ticket);
+        return reel.isLive() ? pass.shard() : isForThrong(ticket, reel) ? ~pass.region() : pass.region();
     }
 
-    /** No other copy of an upper rung claims so much. */
-    private static boolean isForThrong(Rank claimed, boolean lowest) {
-        return claimed == Rank.RESCUE && !lowest;
+    /** No other copy of a run's upper rung claims so much. */
+    private static boolean isForThrong(Ticket ticket, Reel reel) {
+        return !reel.isLive() && ticket.plea().rank() == Rank.RESCUE && reel.rung(ticket.segment()) > 0;
     }
 }

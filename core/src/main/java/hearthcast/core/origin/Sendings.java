@@ -20,7 +20,7 @@ final class Sendings {
     /** No transfer holds a connection for longer. */
     private static final long LONGEST_US = 15_000_000;
 
-    private static final Precedence.Level[] LEVELS = Precedence.Level.values();
+    private static final Merit[] LEVELS = Merit.values();
 
     private final Counters<OriginCounter> counters;
 
@@ -37,7 +37,7 @@ final class Sendings {
     }
 
     /** Makes room for a transfer at this level, or returns false if it would wait too long. */
-    boolean admit(Precedence.Level level, long bytesPerS, long nowUs) {
+    boolean admit(Merit level, long bytesPerS, long nowUs) {
         drain(bytesPerS, nowUs);
         double mostBytes = (double) bytesPerS * LONGEST_WAIT_S;
         if (bytesPerS == 0 || backlogFrom(level.ordinal()) > mostBytes * (level.ordinal() + 1) / LEVELS.length) {
@@ -52,7 +52,7 @@ final class Sendings {
     }
 
     /** At most one of the two tasks runs, once. */
-    Source.Upload add(Precedence.Level level, double bytes, Runnable cutOff, Runnable missing, long nowUs) {
+    Source.Upload add(Merit level, double bytes, Runnable cutOff, Runnable missing, long nowUs) {
         Sending sending = new Sending(level.ordinal(), bytes, cutOff, missing, nowUs);
 
         byLevel.get(sending.level).add(sending);

@@ -582,6 +582,7 @@ public abstract class Download {
         originUnheard = originShut;
         if (how == Transfer.End.COMPLETE) {
             home.origins.onServed();
+            home.rebuffs.onServed(range.rank);
             pool.edge.onSeen(sequence, nowUs);
             return;
         }
@@ -605,6 +606,8 @@ public abstract class Download {
                 onOriginFailed(used, nowUs);
             } else if (looksForRoom(used)) {
                 originRestsUntilUs = nowUs;
+            } else if (rung == 0 && !home.forCopy) {
+                home.rebuffs.onRefused(range.rank, home.random(), nowUs);
             }
         }
     }
@@ -838,7 +841,7 @@ public abstract class Download {
             restsAt = 0;
             originRestsUntilUs = nowUs;
         }
-        return nowUs >= originRestsUntilUs && ranges.size() < 2 * MOST_SOURCES;
+        return nowUs >= originRestsUntilUs && !home.rebuffs.isResting(rank(nowUs), nowUs) && ranges.size() < 2 * MOST_SOURCES;
     }
 
     /** Returns the chunks that it has asked for. What a small share cannot send in time is left for the next origin. */

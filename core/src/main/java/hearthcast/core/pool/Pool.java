@@ -122,6 +122,7 @@ public final class Pool {
     private int sound;
     private boolean starved;
     private boolean root;
+    private boolean seeksRoots;
     private boolean slivered;
     private int sliver;
 
@@ -148,11 +149,22 @@ public final class Pool {
         return subscription;
     }
 
-    /** It is a root's, which needs a pass and no boxes. */
-    public void setRoot() {
-        root = true;
+    /** It is a root's, which needs a pass and no boxes. One that origins turn away needs other roots too, of any shard. */
+    public void setRoot(boolean isTurnedAway) {
+        root = !isTurnedAway;
         subscription = null;
-        links.stream().filter(link -> !link.inUse).toList().forEach(this::forget);
+        if (root) {
+            links.stream().filter(link -> !link.inUse).toList().forEach(this::forget);
+        }
+        if (seeksRoots != isTurnedAway) {
+            seeksRoots = isTurnedAway;
+            search.listShards();
+            poke();
+        }
+    }
+
+    boolean seeksRoots() {
+        return seeksRoots;
     }
 
     /** For a root whose shard tells it of no segments, and so may be cut off from the origins. */
@@ -790,10 +802,10 @@ public final class Pool {
 
     /** How many more boxes a relay needs, to have a parent and a spare that will last. */
     int sourcesLacked(long nowUs) {
-        int lacked = root ? 0 : reel.parents();
+        int lacked = root ? 0 : enoughRelays();
         for (Link link : links) {
-            lacked -=
-                    link.isConnected() && link.faults == 0 && link.lasts(nowUs + renewUs) && !isRenewable(link) ? 1 : 0;
+            boolean isSound = link.isConnected() && link.faults == 0 && link.lasts(nowUs + renewUs);
+            lacked -= isSound && !isRenewable(link) && (!seeksRoots || (link.stripe & stripe) != 0) ? 1 : 0;
         }
         return Math.max(starved && !root ? 1 : 0, lacked);
     }

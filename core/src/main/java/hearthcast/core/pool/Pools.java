@@ -44,6 +44,7 @@ public final class Pools {
     final Neighbours neighbours = new Neighbours();
     final boolean forCopy;
 
+    final Rebuffs rebuffs = new Rebuffs();
     private final LongSupplier ownShard;
     private final List<Pool> pools = new ArrayList<>(0);
     private long asksPaidUs = Times.LONG_AGO;

@@ -4,6 +4,7 @@ import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Sliver;
+import hearthcast.core.catalog.WideLine;
 import hearthcast.core.link.HomeLink;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Backoff;
@@ -346,7 +347,7 @@ final class Search {
                 .count((short) count)
                 .connected((short) Math.min(Byte.MAX_VALUE, pool.connected()))
                 .neededUs(Math.clamp(pool.neededUs() - nowUs, 0, Integer.MAX_VALUE))
-                .lineBytesPerS((float) home.line.bytesPerS())
+                .lineBytesPerS((float) lineBytesPerS())
                 .outsiders(
                         phase == Phase.SEEKING_INSIDERS
                                 ? Outsiders.UNWANTED
@@ -387,6 +388,12 @@ final class Search {
         unanswered++;
     }
 
+    /** One line that passed for thin would start all the region's joiners low, so a low reading counts only if it filled the line. */
+    private double lineBytesPerS() {
+        Line line = home.line;
+        return line.isKnown() || line.bytesPerS() >= WideLine.bytesPerS(pool.reel) ? line.bytesPerS() : 0;
+    }
+
     /**
      * The region's other shards have a reel's boxes only while its own are away, or boxes are moving. One that is said to be
      * away may then still have some, and is asked from the second round.
@@ -398,6 +405,7 @@ final class Search {
         }
         return home.asker.isSuspect(shard)
                 || (!crowd
+                        && !pool.seeksRoots()
                         && at >= near
                         && !home.asker.isAbroad(shard)
                         && shards.subList(0, near).stream().noneMatch(home.asker::isSuspect));
@@ -584,7 +592,7 @@ final class Search {
     }
 
     /** While boxes are plentiful, viewers spread over a shelf's two shards. Otherwise all start at one, which sees the whole crowd. */
-    private void listShards() {
+    void listShards() {
         Reel reel = pool.reel;
         HomeLink link = home.link;
         long key = reel.isLive() ? ~reel.title().id() : Shelf.of(reel.key());
@@ -600,7 +608,8 @@ final class Search {
         listedShard = home.ownShard();
         listedRegion = link.region();
         regions = link.directory().topology().regions();
-        int others = link.ownRegion().inboundBytesPerS() == 0 || pool.isRelays() ? 0 : regions.size() - 1;
+        boolean staysHome = pool.isRelays() && !pool.seeksRoots();
+        int others = link.ownRegion().inboundBytesPerS() == 0 || staysHome ? 0 : regions.size() - 1;
         int start = others == 0 ? 0 : home.random().nextInt(others);
         for (int rank = 0; rank < 2; rank++) {
             for (int nth = 0; nth < Math.min(others, OTHER_REGIONS); nth++) {

@@ -61,6 +61,11 @@ final class Carried {
         return !gone && !retired && roster.isUsable(box, nowUs);
     }
 
+    /** Whether it is a root of parts with a full set of children. Any viewer there would make the whole tree later. */
+    boolean isForChildrenOnly() {
+        return root && children >= Tree.MOST_CHILDREN && crowd.reel.isOfParts();
+    }
+
     /** What it takes in. */
     double bytesPerS() {
         return Crowd.relayBytesPerS(crowd.reel, rung, stripe);

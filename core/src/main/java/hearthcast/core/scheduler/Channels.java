@@ -15,7 +15,7 @@ final class Channels {
     /** A channel's anchor sends further viewers to their own shards once it needs this share of its boxes' uplink. */
     private static final double ANCHOR_SHARE = 0.35;
 
-    /** Only the fastest boxes relay parts well, and an outage must find some of those unused. */
+    /** Only the fastest boxes relay parts well, and an outage must find some of those unused. But each shard needs roots. */
     private static final double PART_ANCHOR_SHARE = 0.02;
 
     private static final int ANCHOR_VIEWERS = 2_000;
@@ -73,6 +73,7 @@ final class Channels {
         Crowd crowd = crowds.find(reel, ask.wall);
         return crowd != null
                 && ask.mayBeSentHome()
+                && !ask.isAtOwnShard
                 && (crowd.isSpread || outgrowsAnchor(crowd.viewers(ask.nowUs), reel, reel.rung(ask.segment)));
     }
 
@@ -146,8 +147,10 @@ final class Channels {
         if (reel == null || edge == null || !reel.isLive()) {
             return;
         }
+        // Only the parts of a channel that has them are worth a guess, and segments would hold them up at the origin.
         boolean begins = edge.sequence < 2
-                && reel.top() > 0
+                && !reel.isAside()
+                && !reel.title().hasParts(SegmentKey.track(segment))
                 && directory.topology().peerUpload()
                 && isAnchor(reel, region, place);
         for (Isp wall : census.walledIsps()) {
@@ -175,7 +178,7 @@ final class Channels {
     void onTick(Region region, int place, long nowUs) {
         if (ticks++ % TENDED_TICKS == 0) {
             followAnnouncements(region, place, nowUs);
-            enlister.onTick();
+            enlister.onTick(nowUs);
         }
         List<Crowd> channels = crowds.channels();
         for (int left = Math.ceilDiv(channels.size(), TENDED_TICKS);
@@ -230,7 +233,9 @@ final class Channels {
     private boolean nameParents(Question ask, Crowd crowd, int rung, Shortlist list) {
         Carried child = crowds.carried(ask.home, crowd);
         int stripe = child == null ? ask.chunks : child.stripe;
-        if (stripe == 0 || parents.name(ask, crowd.tree(stripe), child, list)) {
+        if (child != null && child.level == 0) {
+            return parents.nameRoots(ask, crowd, stripe, list);
+        } else if (stripe == 0 || parents.name(ask, crowd.tree(stripe), child, list)) {
             return true;
         }
         int found = Math.max(0, crowd.reel.parents() - ask.count) + list.size();
@@ -290,7 +295,7 @@ final class Channels {
         return viewers > ANCHOR_VIEWERS
                 || (viewers > 8 * Enlister.LEAST_RELAYS
                         && Enlister.supply(reel) * viewers * reel.bytesPerS(rung)
-                                > (reel.isOfParts() ? PART_ANCHOR_SHARE : ANCHOR_SHARE) * census.bytesPerS());
+                                > (reel.isOfParts() && enlister.maySpread(reel) ? PART_ANCHOR_SHARE : ANCHOR_SHARE) * census.bytesPerS());
     }
 
     private static boolean isAnchor(Reel reel, Region region, int place) {

@@ -23,7 +23,7 @@ final class Enlister {
 
     private static final double RELAYS_PER_VIEWER = 0.5;
 
-    /** At most one box in so many relays each stripe. */
+    /** At most one box in so many relays each stripe, of all channels together. */
     private static final int BOXES_PER_RELAY = 6;
 
     /** Beyond both limits, so many may be added to mend a tree, or for homes that can reach no other. */
@@ -61,7 +61,12 @@ final class Enlister {
     private final Central central;
     private final Crowds crowds;
     private final Orders orders;
+
+    /** Of all channels: what their roots take, what one for each tree would, and what their viewers would on the top rung. */
     private double rootBytesPerS;
+
+    private double firstRootBytesPerS;
+    private double watchedBytesPerS;
 
     Enlister(Roster roster, Census census, Central central, Crowds crowds, Orders orders) {
         this.roster = roster;
@@ -99,10 +104,14 @@ final class Enlister {
         }
     }
 
-    void onTick() {
+    void onTick(long nowUs) {
         rootBytesPerS = 0;
+        firstRootBytesPerS = 0;
+        watchedBytesPerS = 0;
         for (Crowd channel : crowds.channels()) {
             channel.trees.forEach(tree -> rootBytesPerS += tree.rootBytesPerS());
+            firstRootBytesPerS += firstRootBytesPerS(channel);
+            watchedBytesPerS += watchedBytesPerS(channel, nowUs);
         }
     }
 
@@ -144,7 +153,8 @@ final class Enlister {
         crowd.carriers(stripe).grewUs = below == Tree.LEVELS ? nowUs : crowd.carriers(stripe).grewUs;
         int level =
                 ask != null && wantsOwnRoot(crowd, tree, ask) ? 0 : Math.min(below - 1, tree.nextLevel(mayAddRoot()));
-        return (level > 0 ? tree.canFeed(level) : mayAddRoot() || tree.roots() <= Tree.LEAST_ROOTS)
+        int mostRoots = crowd.reel.isOfParts() ? 1 : Tree.LEAST_ROOTS + 1;
+        return (level > 0 ? tree.canFeed(level) : mayAddRoot() || tree.roots() < mostRoots)
                 ? enlist(crowd, ask, stripe, rung, level, nowUs)
                 : null;
     }
@@ -228,6 +238,18 @@ final class Enlister {
                 && crowd.viewers(nowUs) * crowd.reel.bytesPerS(rung) > 4.0 * (double) central.bytesPerS();
     }
 
+    /** Whether the cap has room for this channel's first roots on a shard that is as busy as this one. */
+    boolean maySpread(Reel reel) {
+        return firstRootBytesPerS + Reel.STRIPES * Crowd.relayBytesPerS(reel, reel.top(), Reel.stripe(0))
+                < ROOTS_SHARE * (double) central.bytesPerS();
+    }
+
+    private static double firstRootBytesPerS(Crowd channel) {
+        return channel.trees.stream()
+                .mapToDouble(tree -> tree.rootBytesPerS() / Math.max(1, tree.roots()))
+                .sum();
+    }
+
     /** While no origin is heard the cap is unknown, and a surplus is dismissed later. */
     private boolean mayAddRoot() {
         return central.bytesPerS() == 0 || rootBytesPerS < ROOTS_SHARE * (double) central.bytesPerS();
@@ -241,8 +263,16 @@ final class Enlister {
                 / Chunks.COUNT;
     }
 
+    /** Channels share the boxes by their audiences. One that relayed for several would send no more, and take in more. */
     private double mostRelays(Crowd crowd, long nowUs) {
-        return Math.min(
-                LEAST_RELAYS + RELAYS_PER_VIEWER * crowd.viewers(nowUs), (double) census.boxes() / BOXES_PER_RELAY);
+        double viewers = crowd.viewers(nowUs);
+        double own = watchedBytesPerS(crowd, nowUs);
+        double all = (double) census.boxes() / BOXES_PER_RELAY;
+        double fair = own < watchedBytesPerS ? all * own / watchedBytesPerS : all;
+        return Math.min(all, LEAST_RELAYS + Math.min(RELAYS_PER_VIEWER * viewers, Math.max(viewers / SEATS, fair)));
+    }
+
+    private static double watchedBytesPerS(Crowd crowd, long nowUs) {
+        return crowd.viewers(nowUs) * crowd.reel.bytesPerS(crowd.reel.top());
     }
 }

@@ -15,6 +15,7 @@ import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -326,6 +327,11 @@ final class Orders {
         return (early && nowUs - box.stalledUs < STALLED_US ? 1e-3 : 1) * reach * StrictMath.pow(box.stays, 4);
     }
 
+    /** What it would have for one more stripe. A tree of parts is as late as its first levels are slow. */
+    private static double feedBytesPerS(Member box) {
+        return box.bytesPerS * box.trust / (1 + box.relays);
+    }
+
     /** An announced channel may have published nothing yet. */
     private void sendRelay(Carried relay, int behind, long nowUs) {
         LiveEdges.Edge edge = edges.of(relay.crowd.reel.segment(relay.rung, 0));
@@ -354,17 +360,19 @@ final class Orders {
             int times,
             long nowUs,
             Predicate<Member> suits) {
+        ToDoubleFunction<Member> worth =
+                box -> worth(box, early, nowUs) * (early && crowd.reel.isOfParts() ? feedBytesPerS(box) : 1);
         if (crowd.wall != null) {
-            return best(crowd.wall, ask, early, times, nowUs, suits);
+            return best(crowd.wall, ask, worth, times, nowUs, suits);
         }
         Isp own = inside && ask != null && roster.hasOutsiders(ask.candidates) ? roster.ispOf(ask.candidates) : null;
-        Member box = own == null ? null : best(own, ask, early, times, nowUs, suits);
-        return box != null ? box : best(null, ask, early, times, nowUs, suits);
+        Member box = own == null ? null : best(own, ask, worth, times, nowUs, suits);
+        return box != null ? box : best(null, ask, worth, times, nowUs, suits);
     }
 
     /** @param isp whose boxes are looked at, or null for all that are not walled */
     private @Nullable Member best(
-            @Nullable Isp isp, @Nullable Question ask, boolean early, int times, long nowUs, Predicate<Member> suits) {
+            @Nullable Isp isp, @Nullable Question ask, ToDoubleFunction<Member> worth, int times, long nowUs, Predicate<Member> suits) {
         Member best = null;
         double bestScore = 0;
         for (int looked = 0, choices = 0; looked < times * MOST_LOOKED_AT && choices < times * CHOICES; looked++) {
@@ -378,7 +386,7 @@ final class Orders {
             }
             choices++;
             double score = Float.intBitsToFloat(roster.mark(box.index) & ~Roster.NO_SCORE)
-                    * worth(box, early, nowUs)
+                    * worth.applyAsDouble(box)
                     / (1 + 0.3 * box.copies.size());
             if (score > bestScore) {
                 best = box;

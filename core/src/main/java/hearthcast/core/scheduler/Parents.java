@@ -64,6 +64,20 @@ final class Parents {
         return list.size() >= count;
     }
 
+    /**
+     * Gives a root that origins turn away the other roots of its stripe. Any stripe's has a rung that is carried whole. Returns
+     * whether it found as many as were asked for.
+     */
+    boolean nameRoots(Question ask, Crowd crowd, int stripe, Shortlist list) {
+        boolean found = name(ask, crowd.tree(stripe), null, list);
+        for (Tree tree : crowd.trees) {
+            if (crowd.reel.chunks(0, stripe) == -1 && ask.connected + list.size() < Tree.LEAST_ROOTS) {
+                name(ask, tree, null, list);
+            }
+        }
+        return found;
+    }
+
     /** With one more child. Each takes about as much from one of its parents as from another. */
     private double load(Carried relay) {
         return (1 + relay.children) / (relay.crowd.reel.parents() * Tree.places(relay, roster));
@@ -74,6 +88,10 @@ final class Parents {
         Carried best = null;
         double bestLoad = Double.MAX_VALUE;
         for (int level = below - 1; level >= 0 && bestLoad > 1; level--) {
+            if (level == 0 && below > 1 && (best != null || list.size() > 0) && tree.reel.isOfParts()) {
+                // Parts are pulled from whoever has them first, so a root would feed such a child alone.
+                break;
+            }
             List<Carried> relays = tree.level(level);
             int start = relays.isEmpty() ? 0 : random.nextInt(relays.size());
             for (int nth = 0, choices = 0; nth < Math.min(relays.size(), MOST_LOOKED_AT) && choices < CHOICES; nth++) {

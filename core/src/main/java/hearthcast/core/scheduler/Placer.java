@@ -186,7 +186,7 @@ final class Placer {
         // An index, or a joiner's first chunks, show little of a line, and a crowd of them would make all boxes seem
         // slow.
         double leastLine =
-                !reel.isLive() ? 0 : reel.top() == 0 && reel.isCheap() ? Double.MAX_VALUE : reel.bytesPerS(reel.top());
+                !reel.isLive() ? 0 : reel.isAside() ? Double.MAX_VALUE : reel.bytesPerS(reel.top());
         if (isOwnViewer && ask.lineBytesPerS > leastLine) {
             roster.onLine(ask.lineBytesPerS);
             if (!ask.urgent) {

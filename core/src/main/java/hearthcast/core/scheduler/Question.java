@@ -43,6 +43,9 @@ final class Question {
     /** Whether it is for a channel whose first shard is drained. That one still answers, so the home does not pass it over. */
     boolean isAnchorDrained;
 
+    /** Whether it is for a channel, and from a home that would be sent to this very shard if the channel spread. */
+    boolean isAtOwnShard;
+
     boolean thin;
     boolean crowd;
     boolean upper;

@@ -461,6 +461,7 @@ public final class Shard implements Node {
                 && !question.crowd
                 && inboundLink == null
                 && drained.hasFirstFor(~reel.title().id(), ownRegion());
+        question.isAtOwnShard = reel != null && reel.isLive() && ownRegion().choice(home, 0) == place;
         placer.place(question, reel, inboundLink, Pass.ofCopy(region, place, runs.isCold()));
     }
 

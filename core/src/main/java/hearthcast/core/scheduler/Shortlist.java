@@ -290,6 +290,7 @@ final class Shortlist {
             at = (at + (isRelay || copy.stripe == -1 || copies.size() % STRIDE == 0 ? 1 : STRIDE)) % copies.size();
             samples -= !copy.gone
                             && !copy.retired
+                            && !copy.isForChildrenOnly()
                             && (copy.rung >= rung || !ask.upper)
                             && offer(copy.index, bonus(copy, rung), 0, isRelay ? copy.stripe : -1, copies.size())
                     ? 1

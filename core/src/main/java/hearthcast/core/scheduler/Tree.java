@@ -20,7 +20,7 @@ final class Tree {
     /** Children are planned to take this share of an uplink, and so a hop takes at most this share of a segment's length. */
     private static final double FEED_SHARE = 0.3;
 
-    private static final int MOST_CHILDREN = 3;
+    static final int MOST_CHILDREN = 3;
 
     /** A level may have so many times the relays that are planned for it. */
     private static final double MOST_FULLNESS = 1.3;
@@ -152,9 +152,12 @@ final class Tree {
         return mayAddRoot || counts[0] < leastRoots(false) ? 0 : least;
     }
 
-    /** Without room under the cap, a thin channel makes do with one. A second would cost the origin as much as a viewer. */
+    /**
+     * Without room under the cap, a thin channel makes do with one. A second would cost the origin as much as a viewer. So does
+     * any tree of parts, which would be late through a root that origins turn away.
+     */
     private int leastRoots(boolean mayAddRoot) {
-        return mayAddRoot || counts[2] > MOST_CHILDREN ? LEAST_ROOTS : 1;
+        return mayAddRoot || (counts[2] > MOST_CHILDREN && !reel.isOfParts()) ? LEAST_ROOTS : 1;
     }
 
     /** Whether one more relay at this level would find a parent with a place. */

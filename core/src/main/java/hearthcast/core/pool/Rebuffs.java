@@ -1,0 +1,44 @@
+package hearthcast.core.pool;
+
+import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Times;
+import hearthcast.protocol.auth.Rank;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * Spaces out a viewer's bids for a lowest rung while origins turn them all away. Each refusal comes out of the cap, so a crowd
+ * that kept trying would leave nothing for the copies that could end its shortage. See journal/ranking.md.
+ *
+ * <p>A rest is a share of the time for which that rank has been refused, so a burst at the origin costs next to no wait.
+ */
+final class Rebuffs {
+    private static final int RESTS_PER_SPELL = 8;
+
+    /** A request still gets a few tries. */
+    private static final long LONGEST_REST_US = 1_000_000;
+
+    private final long[] sinceUs = new long[Rank.values().length];
+    private final long[] untilUs = new long[sinceUs.length];
+
+    Rebuffs() {
+        onServed(Rank.BACKGROUND);
+    }
+
+    /** What is refused at one rank would be at any lower. */
+    void onRefused(Rank rank, RandomGenerator random, long nowUs) {
+        for (int each = 0; each <= rank.ordinal(); each++) {
+            sinceUs[each] = nowUs - untilUs[each] > 2 * LONGEST_REST_US ? nowUs : sinceUs[each];
+            long restUs = Math.min(LONGEST_REST_US, (nowUs - sinceUs[each]) / RESTS_PER_SPELL);
+            untilUs[each] = nowUs + Backoff.spread(restUs, random);
+        }
+    }
+
+    void onServed(Rank rank) {
+        Arrays.fill(untilUs, rank.ordinal(), untilUs.length, Times.LONG_AGO);
+    }
+
+    boolean isResting(Rank rank, long nowUs) {
+        return nowUs < untilUs[rank.ordinal()];
+    }
+}

@@ -1,0 +1,77 @@
+# Ranking: how many viewers a byte serves, and how soon
+
+Figures are simulated, as refused / downgraded per 100,000. Most steps had one seed, and runs are chaotic, so only large differences count. Worlds have up to 300 boxes.
+Those from 810000 to 811899 were tuned on. Steps were tried behind switches, and the losers were not committed.
+
+## The problem
+
+An origin had four rankings of copies: for parts, for channels, for throngs, and for the rest. Adding up its bytes by rank showed that each had a hole.
+
+| Where | What took the cap | What went without |
+|---|---|---|
+| `homes-evening` | Seeds of new titles that nobody awaited, ranked as a lowest rung | Those titles' viewers |
+| A channel with one rung | Viewers, and second and third copies, which after 0.7 s ranked as the first | Other roots, which had no other source, and so their whole trees |
+| `six-matches` | 295 MB of the lowest rung, 13 times one copy, since every root's ranked as a rescue. 130 MB went to relays of whole segments, which nobody played. | The first copy of the top rung |
+| World 811421: cold, one rung, 9 Mbps | Refusals. 200 viewers made 4,000 bids a second, and 230 bytes for each were 90% of the cap. | Everybody, for good |
+
+## The rule
+
+`Merit` is one table, of who has no other way to the bytes (nobody, a few, a crowd, everyone) against how soon they are needed. `Precedence` only finds those two.
+A spare copy serves nobody, which holds only if it can be had elsewhere. So a root that origins turn away now pulls from other roots, of any shard.
+
+Boxes keep their six ranks. They count no copies, and a relay there always has a spare parent, so only how soon is left, which they already go by. The test of a live viewer's last try is shared.
+
+## One rung and a channel
+
+The eight worlds of 18 with such a channel that refused too much and were quick to run. Each step includes those above it.
+
+| Step | Mean refused | Over 1,000 |
+|---|--:|--:|
+| Before | 2,045 | 5 |
+| Spare copies go behind viewers, and roots pull from roots | 974 | 1 |
+| A root catches up at full rank (not kept) | 966 | 2 |
+| So does any relay of a dear rung (not kept) | 1,251 | 3 |
+| Relays begin with the channel, as those of a ladder did | 288 | 1 |
+| No copy counts as first again, and shards of 8 boxes stripe (neither kept) | 115 | 0 |
+| Without catching up; a copy counts as first again after half a segment, within a tenth of the bytes | 141 | 0 |
+| Never first again, and four other roots, not two (not kept) | 154 | 0 |
+
+The last three also had stripes from 8 boxes. Those failed three tests of small shards, so the limit stays at 16. Counting a copy as first again gains nothing here, and is kept against a first root that passes nothing on.
+
+**Bids.** A viewer's rest is now an eighth of the time for which origins have refused that rank, up to 1 s. World 811421 went from 100,000 refused to 38. That run also had copies rest longer,
+with which world 811625, cold and with slow boxes, went from 15,990 to 25,145. So copies rest as before.
+
+## Many matches in parts
+
+**Roofline.** One copy of the top and lowest rungs is 4.4 Mbps a channel. Four roots, each with the lowest rung whole, take 5.6. Six channels then need 53% of the cap, if each stays on one shard.
+They had two roots a stripe, and the larger three were on both shards: 160%. A part's burst is 350 KB a channel, so six take 260 ms of the origin however they are ranked.
+
+**four** has four such channels and 89 viewers on one shard of 260 boxes. With five times its cap it gave 0 / 628, so the origin came first.
+
+| Step | four, by seed |
+|---|---|
+| The rule alone; with roots that pull from roots | 48 / 37,711; 290 / 48,141 |
+| No relays of whole segments on a guess, and `lines` below | 869 / 21,632 |
+| One root a stripe once roots have their share of the cap | 0 / 5,311 |
+| That, and spare roots are dismissed past 60% (not kept) | 0 / 2,897 |
+| Spare roots come and go by the origins' measured load (not kept) | 0 / 3,090, and on seed 2 4,040 / 27,321 |
+| They stay, and pull from the first (not kept) | Seeds 2 and 3: 2,068 / 28,860 and 48 / 46,261 |
+| One root, kept from viewers and from deeper relays; channels share the boxes | 61 / 24,877 and 0 / 40,160 |
+| **Relays of parts never cut each other off** | 0 / 13,542 and 0 / 14,330 |
+| **The first two levels are chosen by speed** | 0 / 10,172 and 0 / 738 |
+| Nor do they cut viewers off (not kept) | 0 / 14,216 and 0 / 1,784 |
+
+**Wrong guesses.** That the order at the origin was all of it. Counting leases for each box showed 40% of a feeder's cut off, the top rung by the lowest, and roots on boxes with one slot, chosen for their open routers.
+That dismissing a spare root is harmless: it leaves six children on one. With whole segments it took three worlds from 2,624, 7,854 and 177 downgraded to 12,817, 20,684 and 7,098.
+That spreading would relieve the anchor: a shortened `six-matches` gave 1,206 / 58,886 with it and fewer relays, and 145 / 28,720 without. Before channels shared the boxes, one shard had 600 relays on 388, and it gave 121 / 73,523.
+Choosing by speed gained nothing with whole segments: 20,643 for 19,414 in a third of `crowd-close`.
+
+A root that is kept from viewers would take itself for deserted, so a child's pull now counts as watching.
+
+## Joiners
+
+A home reported the most that its line had carried, which may be only what one slow box sent. One such report started a shard's joiners low. A low reading is now left out unless the line was full.
+That needs no new field, and works with shards of 0.6.0. A start on the top rung takes longer: the median of `caches-2x` went from 0.35 to 0.68 s on seed 1.
+
+A spreading channel's anchor also sent half of its joiners to itself. Ending that took a shortened `homes-match` from 9,723 to 7,125.
+Nearly all that is left there is a race: a joiner's first two rungs are promised 73 ms after its pool opens, and two in five have not yet heard what their relays hold.
