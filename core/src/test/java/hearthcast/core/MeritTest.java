@@ -33,10 +33,6 @@ import org.junit.jupiter.api.Test;
 class MeritTest {
     private static final int VIEWER = 1_000;
     private static final long LOW = SegmentKey.onTrack(SEGMENT, 1);
-    private static final UnaryOperator<List<Track>> IN_PARTS =
-            tracks -> tracks.stream().map(track -> track.withPartMs(500)).toList();
-    private static final UnaryOperator<List<Track>> ONE_RUNG = tracks -> List.of(
-            new Track(4_000, Stage.SEGMENT_BYTES, 4_000, tracks.getFirst().segments(), Track.NONE, Stage.SEGMENT_BYTES));
 
     private final Stage stage = new Stage(SHARD_A);
     private Origin origin;
@@ -54,7 +50,7 @@ class MeritTest {
 
     @Test
     void aPartsFirstCopyOfTheTopRungGoesAheadOfSpareCopiesOfAnyRung() {
-        start(IN_PARTS, 1);
+        start(MeritTest::inParts, 1);
         long top = SegmentKey.onTrack(LIVE, Track.partsOf(0)) + 100;
         long lowest = SegmentKey.onTrack(top, Track.partsOf(1));
         origin.onPublished(top);
@@ -71,7 +67,7 @@ class MeritTest {
 
     @Test
     void rootsThatAnOriginTurnsAwayTakeTheirStripeFromTheRootThatItServed() {
-        start(ONE_RUNG, 60);
+        start(MeritTest::oneRung, 60);
         Map<Integer, Long> servedByStripe = new HashMap<>();
         stage.transport.script = transfer -> {
             long holder = transfer.ticket.holder();
@@ -101,7 +97,7 @@ class MeritTest {
 
     @Test
     void aChannelInPartsBeginsWithRelaysOfItsPartsAlone() {
-        start(IN_PARTS, 60);
+        start(MeritTest::inParts, 60);
         origin.onPublished(LIVE);
         origin.onPublished(SegmentKey.onTrack(LIVE, Track.partsOf(0)));
         stage.runMs(500);
@@ -113,7 +109,7 @@ class MeritTest {
 
     @Test
     void aViewerThatOriginsKeepTurningAwayBidsSeldomAndIsServedSoonAfterTheyHaveRoom() {
-        start(ONE_RUNG, 0);
+        start(MeritTest::oneRung, 0);
         stage.transport.script = transfer -> transfer.finish(Transfer.End.BROKEN);
         Home viewer = stage.viewer(VIEWER);
         viewer.readAhead(24_000_000);
@@ -150,6 +146,15 @@ class MeritTest {
             stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40), MemoryCache.full(stage.catalog));
         }
         stage.runMs(20_000);
+    }
+
+    private static List<Track> inParts(List<Track> tracks) {
+        return tracks.stream().map(track -> track.withPartMs(500)).toList();
+    }
+
+    private static List<Track> oneRung(List<Track> tracks) {
+        int segments = tracks.getFirst().segments();
+        return List.of(new Track(4_000, Stage.SEGMENT_BYTES, 4_000, segments, Track.NONE, Stage.SEGMENT_BYTES));
     }
 
     private Puppet copier(int serial, long segment) {

@@ -5,8 +5,8 @@ import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.guard.LiveViewers;
 import hearthcast.core.guard.RateCounter;
-import hearthcast.core.origin.Merit.Takers;
 import hearthcast.core.origin.Merit.Haste;
+import hearthcast.core.origin.Merit.Takers;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.auth.Rank;
@@ -93,12 +93,16 @@ final class Precedence {
             Merit merit = ofCopy(ticket, reel, copies.get(part(ticket, reel, first)), nowUs);
             return used > COPY_TIMES * WINDOW_MS / UNIT_MS && merit.isAtLeast(Merit.NEED) ? Merit.NEED : merit;
         }
-        Rank believed = ticket.plea().rank().atMost(used > URGENT_TIMES * WINDOW_MS / UNIT_MS ? Rank.SOON : Rank.RESCUE);
+        Rank believed =
+                ticket.plea().rank().atMost(used > URGENT_TIMES * WINDOW_MS / UNIT_MS ? Rank.SOON : Rank.RESCUE);
         int dueUs = ticket.plea().dueUs();
         boolean hasTime = rung == 0
                 ? believed != Rank.RESCUE
                 : dueUs > DUE_NOW_US || LiveViewers.waitsForRelays(reel, rung, dueUs);
-        return Merit.of(Takers.FEW, believed.isAbove(Rank.SOON) ? (hasTime ? Haste.DUE : Haste.NOW) : haste(believed), rung == 0);
+        return Merit.of(
+                Takers.FEW,
+                believed.isAbove(Rank.SOON) ? (hasTime ? Haste.DUE : Haste.NOW) : haste(believed),
+                rung == 0);
     }
 
     /** Counts a transfer that was taken up, and returns what undoes that if it is cut off or missing. */

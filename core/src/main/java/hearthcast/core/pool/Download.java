@@ -841,7 +841,9 @@ public abstract class Download {
             restsAt = 0;
             originRestsUntilUs = nowUs;
         }
-        return nowUs >= originRestsUntilUs && !home.rebuffs.isResting(rank(nowUs), nowUs) && ranges.size() < 2 * MOST_SOURCES;
+        return nowUs >= originRestsUntilUs
+                && !home.rebuffs.isResting(rank(nowUs), nowUs)
+                && ranges.size() < 2 * MOST_SOURCES;
     }
 
     /** Returns the chunks that it has asked for. What a small share cannot send in time is left for the next origin. */

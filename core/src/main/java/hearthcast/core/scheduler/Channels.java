@@ -295,7 +295,8 @@ final class Channels {
         return viewers > ANCHOR_VIEWERS
                 || (viewers > 8 * Enlister.LEAST_RELAYS
                         && Enlister.supply(reel) * viewers * reel.bytesPerS(rung)
-                                > (reel.isOfParts() && enlister.maySpread(reel) ? PART_ANCHOR_SHARE : ANCHOR_SHARE) * census.bytesPerS());
+                                > (reel.isOfParts() && enlister.maySpread(reel) ? PART_ANCHOR_SHARE : ANCHOR_SHARE)
+                                        * census.bytesPerS());
     }
 
     private static boolean isAnchor(Reel reel, Region region, int place) {

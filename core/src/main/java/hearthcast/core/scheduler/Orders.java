@@ -372,7 +372,12 @@ final class Orders {
 
     /** @param isp whose boxes are looked at, or null for all that are not walled */
     private @Nullable Member best(
-            @Nullable Isp isp, @Nullable Question ask, ToDoubleFunction<Member> worth, int times, long nowUs, Predicate<Member> suits) {
+            @Nullable Isp isp,
+            @Nullable Question ask,
+            ToDoubleFunction<Member> worth,
+            int times,
+            long nowUs,
+            Predicate<Member> suits) {
         Member best = null;
         double bestScore = 0;
         for (int looked = 0, choices = 0; looked < times * MOST_LOOKED_AT && choices < times * CHOICES; looked++) {

@@ -185,8 +185,7 @@ final class Placer {
         ask.fresh = ask.fresh && !ask.forCopy && arrivals.count(Scatter.mix(ask.home) + reel.key(), 1, ask.nowUs) == 1;
         // An index, or a joiner's first chunks, show little of a line, and a crowd of them would make all boxes seem
         // slow.
-        double leastLine =
-                !reel.isLive() ? 0 : reel.isAside() ? Double.MAX_VALUE : reel.bytesPerS(reel.top());
+        double leastLine = !reel.isLive() ? 0 : reel.isAside() ? Double.MAX_VALUE : reel.bytesPerS(reel.top());
         if (isOwnViewer && ask.lineBytesPerS > leastLine) {
             roster.onLine(ask.lineBytesPerS);
             if (!ask.urgent) {

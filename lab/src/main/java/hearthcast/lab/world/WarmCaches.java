@@ -104,9 +104,11 @@ public final class WarmCaches {
                 .filter(box -> world.providers().of(box).lends());
     }
 
-    private static Map<Long, Map<Integer, Integer>> ration(World world, List<Integer> boxes, boolean predicts, RationedStart start) {
+    private static Map<Long, Map<Integer, Integer>> ration(
+            World world, List<Integer> boxes, boolean predicts, RationedStart start) {
         for (int box : boxes) {
-            double awayAtPeak = predicts ? world.history(box, World.EARLIEST_US, PEAK_S).awayShare(PEAK_S) : 0;
+            double awayAtPeak =
+                    predicts ? world.history(box, World.EARLIEST_US, PEAK_S).awayShare(PEAK_S) : 0;
             start.addBox(
                     world.id(box),
                     world.offer(box),

@@ -117,9 +117,6 @@ class SearchTest {
 
     /** Its 26 live viewers are on six channels, and the cap is full. With 0.4.0 it downgraded 1,424. */
     @Test
-    @ExpectedToFail(
-            value = "thin channels get the top rung less often than with relays that pull",
-            withExceptions = AssertionError.class)
     void thinChannelsUnderASmallCapKeepTheTopRung() {
         Scenario world = Scenario.parse(WorldGenerator.draw(5071, 300), "world");
 
