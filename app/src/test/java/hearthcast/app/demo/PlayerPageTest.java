@@ -247,6 +247,8 @@ class PlayerPageTest {
                         List.of(),
                         "complaints",
                         List.of(),
+                        "viewComplaints",
+                        List.of(),
                         "frames",
                         List.of(frame))));
     }
