@@ -74,7 +74,7 @@ final class PartAnswer {
 
     void send() throws IOException, InterruptedException, Unavailable {
         parts.onPlayed(name.track(), name.segment());
-        if (isSegment && isAbandoned()) {
+        if (isSegment && isAbandoned(rungs().index())) {
             // dash.js and Shaka Player take any failure for a passing one, and stand still while they try again.
             reply.noContent();
             return;
@@ -91,11 +91,10 @@ final class PartAnswer {
     }
 
     /** Whether the channel has ended or gone on without this segment, as when its encoder died in the middle of it. */
-    private boolean isAbandoned() throws Unavailable, InterruptedException {
+    private boolean isAbandoned(TitleIndex index) {
         if (parts.ahead(name.track(), name.segment()) >= 0) {
             return false;
         }
-        TitleIndex index = rungs().index();
         IntSummaryStatistics listed = index.files().values().stream()
                 .flatMap(List::stream)
                 .filter(piece -> piece.edition() == Piece.OWN && piece.track() == name.track())
@@ -298,6 +297,14 @@ final class PartAnswer {
     /** Null if the index has passed the segment by. */
     private @Nullable Media whole(Patience patience, Memory.Share room) throws Unavailable, InterruptedException {
         awaitListing(patience);
+        if (isSegment) {
+            // A publisher that has taken over may state no parts, and list the segment only in a later index.
+            vigil.hold(
+                    patience,
+                    Patience.LONGEST_SILENCE,
+                    next -> next.index().files().containsKey(request.target().file()) || isAbandoned(next.index()),
+                    _ -> true);
+        }
         Rungs rungs = rungs();
         String file =
                 isSegment ? request.target().file() : rungs.nameOf(SegmentKey.of(title.id(), rung(), name.segment()));

@@ -48,9 +48,9 @@ final class PartedPlaylist {
         this.track = track;
         List<PlaylistLine> uris = lines.stream().filter(PlaylistLine::isUri).toList();
         Map<String, String> notes = rungs.index().notes();
-        nextNumber = Long.parseUnsignedLong(Objects.requireNonNull(notes.get(TrackParts.NEXT_NOTE + path)));
+        nextNumber = Long.parseLong(Objects.requireNonNull(notes.get(TrackParts.NEXT_NOTE + path)));
         isEnding = notes.containsKey(TitleIndex.ENDING_NOTE + path);
-        targetDuration = Duration.ofSeconds(Math.max(1, number("EXT-X-TARGETDURATION")));
+        targetDuration = Duration.ofSeconds(Math.clamp(number("EXT-X-TARGETDURATION"), 1, Integer.MAX_VALUE));
         extension = Uris.path(uris.getLast().text().strip()).replaceFirst("^.*?(\\.\\w+)?$", "$1");
         TrackParts stated = TrackParts.in(rungs.index()).get(track);
         targetUs = stated != null
@@ -213,7 +213,7 @@ final class PartedPlaylist {
     private long number(String tag) {
         return lines.stream()
                 .filter(line -> line.tag().equals(tag))
-                .mapToLong(line -> Long.parseLong(line.value()))
+                .mapToLong(line -> PlaylistLine.wholeNumber(line.value()))
                 .findFirst()
                 .orElse(0);
     }

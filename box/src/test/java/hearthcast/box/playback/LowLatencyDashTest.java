@@ -8,6 +8,7 @@ import hearthcast.core.catalog.PartHeader.Role;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,19 @@ class LowLatencyDashTest extends PartedStage {
         try (InputStream growing = begin("a ")) {
             part(3, 1, HIGH, Role.BROKEN, "");
             list(3);
+            assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("900 3");
+        }
+    }
+
+    @Test
+    void soIsOneThatASuccessorListsOnlyInItsSecondIndex() throws Exception {
+        try (InputStream growing = begin("a ")) {
+            passOn(Map.of());
+            while (home.text("tv/top.mpd").contains("<ServiceDescription")) {
+                Thread.sleep(20);
+            }
+            list(3, 2, 2);
+
             assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("900 3");
         }
     }

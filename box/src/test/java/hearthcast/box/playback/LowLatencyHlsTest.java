@@ -80,14 +80,15 @@ class LowLatencyHlsTest extends PartedStage {
 
     @Test
     void aPartThatWasListedIsServedForAsLongAsItsSegmentThoughTheOriginsHaveForgottenIt() throws Exception {
-        assertThat(home.text("tv/900.m3u8")).contains("hearthcast-part-2-2-1.m4s");
-        home.stored.remove(partKey(2, 1, HIGH));
+        assertThat(home.text("tv/900.m3u8")).contains("hearthcast-part-2-1-1.m4s");
+        home.stored.remove(partKey(1, 1, HIGH));
         for (int segment = 3; segment < 20; segment++) {
             list(segment);
+            home.text("tv/900.m3u8?_HLS_msn=" + segment);
         }
-        assertThat(home.text("tv/900.m3u8?_HLS_msn=19")).contains("900-19.m4s").doesNotContain("part-2-2-");
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=19")).contains("900-19.m4s").doesNotContain("part-2-1-");
 
-        assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+        assertThat(home.text("tv/hearthcast-part-2-1-1.m4s")).isEqualTo("900 ");
     }
 
     @Test

@@ -96,7 +96,7 @@ abstract class PartedStage extends ChannelStage {
         return task;
     }
 
-    private void passOn(Map<Integer, TrackParts> parts) throws IOException {
+    void passOn(Map<Integer, TrackParts> parts) throws IOException {
         home.stored.putAll(cluster.stored.tailMap(SegmentKey.of(0, TrackLayout.ASSET_TRACK, 0)));
         TitleIndex plain = index();
         List<Rung> rungs = plain.rungs().stream()

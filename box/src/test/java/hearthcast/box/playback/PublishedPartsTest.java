@@ -150,6 +150,35 @@ class PublishedPartsTest extends ChannelStage {
     }
 
     @Test
+    void aLongEventsPlaylistHasItsPagesAndItsPartsHoweverItsNumbersAreWritten() throws Exception {
+        playlist = HEAD.replace("DURATION:2", "DURATION:2.0")
+                + "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-MEDIA-SEQUENCE:7 #first\n";
+        for (int number = 0; number < 300; number++) {
+            Files.writeString(encoder.folder.resolve(number + ".m4s"), "old " + number);
+            playlist += "#EXTINF:2," + "x".repeat(1_000) + "\n" + number + ".m4s\n";
+        }
+        goOnAir();
+        pass(5 * SEGMENT_MS);
+        assertThat(index().pages().texts()).isNotEmpty();
+        segment("b");
+        eventually("its parts have come", () -> parts().size() == 2);
+        pass(SEGMENT_MS);
+        part("c0");
+
+        String text = cluster.text("tv/v.m3u8?_HLS_msn=309&_HLS_part=0");
+
+        assertThat(text.replaceAll("x{1000}|part-2-[0-9]+-", ""))
+                .containsSubsequence(
+                        "CAN-BLOCK-RELOAD",
+                        "\n0.m4s",
+                        "\n150.m4s",
+                        "\na.m4s",
+                        "hearthcast-1.m4s",
+                        "\nb.m4s",
+                        "=1,URI=\"hearthcast-0.m4s");
+    }
+
+    @Test
     void aStandbySignsNoKeyThatTheOtherPublisherHasOrStillMay() throws Exception {
         LiveChannel first = goOnAir();
         LiveChannel standby = start(encoder, "v.m3u8", true);

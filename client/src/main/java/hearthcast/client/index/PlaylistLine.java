@@ -1,8 +1,11 @@
 package hearthcast.client.index;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,8 @@ public record PlaylistLine(int number, String text) {
             "EXT-X-IMAGES-ONLY",
             "EXT-X-SERVER-CONTROL");
 
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\\+?0*([0-9]{1,20})");
+
     private record Span(int start, int end) {}
 
     /** Splits at LF, CRLF or CR. */
@@ -37,6 +42,16 @@ public record PlaylistLine(int number, String text) {
         List<PlaylistLine> lines = new ArrayList<>();
         playlist.lines().forEach(text -> lines.add(new PlaylistLine(lines.size() + 1, text)));
         return lines;
+    }
+
+    /** The whole number that a value starts with, or 0. One that is too large for a long gives the largest. */
+    public static long wholeNumber(@Nullable String value) {
+        Matcher number = WHOLE_NUMBER.matcher(value == null ? "" : value);
+        return number.lookingAt()
+                ? new BigInteger(number.group(1))
+                        .min(BigInteger.valueOf(Long.MAX_VALUE))
+                        .longValue()
+                : 0;
     }
 
     public boolean isUri() {

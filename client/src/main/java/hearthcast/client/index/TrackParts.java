@@ -60,7 +60,9 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
 
     private static long numbersIn(String text) {
         PlaylistLine line = new PlaylistLine(0, text);
-        return line.isUri() ? 1 : line.tag().equals("EXT-X-MEDIA-SEQUENCE") ? Long.parseUnsignedLong(line.value()) : 0;
+        return line.isUri()
+                ? 1
+                : line.tag().equals("EXT-X-MEDIA-SEQUENCE") ? PlaylistLine.wholeNumber(line.value()) : 0;
     }
 
     /** A line of its own numbers, then one for each recent segment. */

@@ -59,7 +59,7 @@ record ListedParts(String previous, List<Named> parts, boolean isComplete) {
                 continue;
             }
             switch (line.tag()) {
-                case "EXT-X-MEDIA-SEQUENCE" -> number = PlaylistReader.wholeNumber(line.value());
+                case "EXT-X-MEDIA-SEQUENCE" -> number = PlaylistLine.wholeNumber(line.value());
                 case "EXT-X-KEY", "EXT-X-MAP" -> {
                     PlaylistLine before =
                             state.put(line.tag() + Objects.toString(line.attribute("KEYFORMAT"), "identity"), line);

@@ -147,7 +147,7 @@ public final class Playlist {
                 .filter(item -> item.lists(media))
                 .flatMap(item -> Stream.ofNullable(item.described()))
                 .map(tag -> Grade.of(
-                                PlaylistReader.wholeNumber(tag.attribute("BANDWIDTH")),
+                                PlaylistLine.wholeNumber(tag.attribute("BANDWIDTH")),
                                 "%s %s %s %b"
                                         .formatted(
                                                 path,
@@ -193,7 +193,7 @@ public final class Playlist {
     /** The whole part of a tag's value, or 0. */
     public long number(String tag) {
         PlaylistLine line = find(tag);
-        return line == null ? 0 : PlaylistReader.wholeNumber(line.value());
+        return line == null ? 0 : PlaylistLine.wholeNumber(line.value());
     }
 
     public boolean isMultivariant() {

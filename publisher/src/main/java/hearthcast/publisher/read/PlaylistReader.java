@@ -11,7 +11,6 @@ import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Playlist.Item;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.server.format.FileRole;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class PlaylistReader {
     private static final Pattern VARIABLE = Pattern.compile("\\{\\$([A-Za-z0-9_-]+)}");
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})(?:\\s*@\\s*([0-9]{1,15}))?");
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\s*\\+?0*([0-9]{1,20})");
     private static final Pattern NUMBER = Pattern.compile("[-+]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][-+]?[0-9]+)?");
 
     /** Before a variable's name, it marks the value that the playlist's own URL gave, which is not the player's. */
@@ -111,16 +109,6 @@ public final class PlaylistReader {
     public static double number(String value) {
         Matcher number = NUMBER.matcher(value);
         return number.lookingAt() ? Math.clamp(Double.parseDouble(number.group()), 0, MAX_SECONDS) : Double.NaN;
-    }
-
-    /** The whole number that a value starts with, or 0. One that is too large for a long gives the largest. */
-    public static long wholeNumber(@Nullable String value) {
-        Matcher number = WHOLE_NUMBER.matcher(value == null ? "" : value);
-        return number.lookingAt()
-                ? new BigInteger(number.group(1))
-                        .min(BigInteger.valueOf(Long.MAX_VALUE))
-                        .longValue()
-                : 0;
     }
 
     private Playlist parse(String text) {

@@ -124,7 +124,7 @@ public final class Variants {
     }
 
     private static long bandwidth(Item item) {
-        return PlaylistReader.wholeNumber(attribute(item, "BANDWIDTH"));
+        return PlaylistLine.wholeNumber(attribute(item, "BANDWIDTH"));
     }
 
     private static String attribute(Item item, String name) {
