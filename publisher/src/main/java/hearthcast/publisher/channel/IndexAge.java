@@ -14,7 +14,19 @@ import java.util.stream.Collectors;
 final class IndexAge {
     static final String NOTE = "clocks";
 
+    /** How old its newest segment already was, when it was taken. */
+    static final String LATE_NOTE = "late";
+
     private IndexAge() {}
+
+    /** How long ago its newest segment was made. */
+    static long missedMs(TitleIndex index, Map<Integer, Long> clocks, InstantSource calendar) {
+        return ms(index, clocks, calendar) + lateMs(index);
+    }
+
+    static long lateMs(TitleIndex index) {
+        return Long.parseLong(index.notes().getOrDefault(LATE_NOTE, "0"));
+    }
 
     /** @param clocks by each origin's place in the cluster */
     static String note(Map<Integer, Long> clocks) {

@@ -7,7 +7,6 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
-import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;
@@ -704,12 +703,12 @@ public final class LiveChannel {
         }
         stream = newStream();
         leaps |= stored == null;
-        long ageMs = IndexAge.ms(index, destination.store().clocks(watched.id()), env.calendar());
+        long ageMs = IndexAge.missedMs(index, destination.store().clocks(watched.id()), env.calendar());
         Leap leap = leaps
                 ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))
                 : null;
         // A short window's players are better off at the edge.
-        long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS) ? Math.min(ageMs, LiveBacklog.MOST_MS) : 0;
+        long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS) ? ageMs : 0;
         stream.adopt(destination, watched, new Adoption(index, missedMs, leap), newest, nowMs);
         adopted = true;
         return true;

@@ -275,7 +275,7 @@ final class LiveStart {
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
-        long missedMs = ageMs(from.title, from.index);
+        long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
         stream = streams.get();
         Adoption adoption =
                 new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, missedMs, false) : null);

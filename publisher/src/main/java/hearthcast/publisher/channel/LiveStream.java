@@ -99,6 +99,7 @@ public final class LiveStream {
 
     /** See {@link IndexAge}: the note, and the newest segments when it was made. */
     private String clocks = "";
+    private long lateMs;
 
     private List<LiveTrack.Taken> clocked = List.of();
 
@@ -279,6 +280,7 @@ public final class LiveStream {
         lastIndex = index;
         offeredIndex = index;
         clocks = index.notes().getOrDefault(IndexAge.NOTE, "");
+        lateMs = IndexAge.lateMs(index);
         pager.adopt(index);
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
@@ -381,7 +383,7 @@ public final class LiveStream {
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
         TitleIndex own = Objects.requireNonNull(offeredIndex);
         long ageMs =
-                IndexAge.ms(own, destination.store().clocks(listing().title().id()), env.calendar());
+                IndexAge.missedMs(own, destination.store().clocks(listing().title().id()), env.calendar());
         Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, ageMs, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;
@@ -564,6 +566,9 @@ public final class LiveStream {
         if (!clocks.isEmpty()) {
             notes.put(IndexAge.NOTE, clocks);
         }
+        if (lateMs > 0) {
+            notes.put(IndexAge.LATE_NOTE, Long.toString(lateMs));
+        }
         TitleIndex whole = new TitleIndex(
                 entries().getFirst(),
                 texts,
@@ -588,6 +593,8 @@ public final class LiveStream {
         if (!newest.equals(clocked)) {
             clocks = IndexAge.note(destination.store().clocks(listing().title().id()));
             clocked = newest;
+            long madeMs = live.madeMs.get();
+            lateMs = madeMs == 0 ? 0 : Math.max(0, env.calendar().millis() - madeMs);
         }
     }
 

@@ -105,6 +105,7 @@ final class LivePlaylist {
     private final LiveWindow window;
     private final LiveHistory history;
     private final LivePast past;
+    private final EncoderTime time;
     private final HlsParts parts;
     private final LiveTitle.Trouble trouble;
     private final LiveNumbers numbers = new LiveNumbers();
@@ -139,7 +140,6 @@ final class LivePlaylist {
     /** Until it has taken a segment after it. */
     private @Nullable Leap leap;
 
-    private long missedMs;
     private boolean continuesAdopted;
     private boolean isTaking;
     private boolean shown;
@@ -173,6 +173,7 @@ final class LivePlaylist {
         this.window = new LiveWindow(title);
         this.history = new LiveHistory(title, track, window);
         this.past = new LivePast(track::tryRead);
+        this.time = new EncoderTime(title.calendar);
         this.parts = new HlsParts(title.source, this::hurry);
         this.trouble = title.new Trouble();
         this.entrance = file.file();
@@ -239,7 +240,7 @@ final class LivePlaylist {
         int restarts = Integer.parseInt(from.index().notes().getOrDefault(RESTARTS_NOTE + path(), "0"));
         title.seams.adopt(path(), restarts, window.discontinuities());
         leap = past.next() < 0 ? null : from.leap();
-        missedMs = from.missedMs();
+        time.adopt(from.missedMs());
         Placed newest = window.newest();
         edgeNote = from.index().notes().get(EDGE_NOTE + path());
         if (edgeNote != null) {
@@ -275,6 +276,9 @@ final class LivePlaylist {
         changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next));
         if (read != null) {
             onListing(withoutLinks(read), nowMs);
+        }
+        if (file.problem() == null) {
+            time.onLooked();
         }
         if (course == Course.BEHIND
                 && file.problem() == null
@@ -320,6 +324,7 @@ final class LivePlaylist {
 
     private void onListing(Playlist read, long nowMs) {
         long firstBefore = first;
+        long edgeBefore = edge;
         latest = read;
         listed = read.segments();
         listedMs = nowMs;
@@ -351,6 +356,10 @@ final class LivePlaylist {
                 && (last > edge || ((course == Course.RESTARTED || next < 0) && last != edge))) {
             edge = last;
             file.onNews(usualMs(listed.subList(Math.max(0, listed.size() - NEAR_EDGE), listed.size())));
+        }
+        if (!listed.isEmpty() && !isBehind()) {
+            long known = newestListed >= 0 ? edgeBefore + 1 : next;
+            time.onListed(listedFrom(known), course == Course.CONTINUES && known >= first);
         }
         if (!listed.isEmpty()) {
             sightedMs = newestListed >= 0 && last != newestListed ? nowMs : sightedMs;
@@ -411,7 +420,7 @@ final class LivePlaylist {
 
     private boolean take(Playlist source, long nowMs) {
         boolean restarted = course == Course.RESTARTED;
-        long from = restarted && adopted ? firstMissed(missedMs) : restarted ? first : Math.max(first, next);
+        long from = restarted && adopted ? firstMissed(missedMs()) : restarted ? first : Math.max(first, next);
         from = restarted ? Math.clamp(resumeAt, from, first + listed.size()) : from;
         Hole hole = leap == null || listed.isEmpty() ? null : hole(leap, source, restarted);
         from = hole == null ? from : hole.until;
@@ -483,6 +492,7 @@ final class LivePlaylist {
         }
         if (!taken.isEmpty()) {
             track.expectParts(ended ? null : parts.segment(next));
+            title.madeMs.accumulateAndGet(time.madeMs(listedFrom(next)), Math::max);
         }
         taken.forEach(one -> past.add(new LivePast.Had(one.number, one.segment.reference(), one.placed, false)));
         if (restarted) {
@@ -541,6 +551,15 @@ final class LivePlaylist {
         long alike = after.land(window.nextAdopted(), reach);
         from = Math.clamp(alike, reach > from ? reach : first, first + listed.size());
         return new Hole(from, ended ? from : Math.max(from, until), window.nextAdopted() + Math.max(0, from - alike));
+    }
+
+    private List<Segment> listedFrom(long number) {
+        return listed.subList(Math.clamp(number - first, 0, listed.size()), listed.size());
+    }
+
+    /** Only an event's players sit out more than the longest backlog. */
+    private long missedMs() {
+        return isOfType("EVENT") ? time.missedMs() : Math.min(time.missedMs(), LiveBacklog.MOST_MS);
     }
 
     /** Another publisher's players have seen this encoder's older segments, as pictures of their own. */

@@ -17,6 +17,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ public final class LiveTitle {
 
     /** Set as each further segment is read, which may be long before the rest of its batch is, and it is taken. */
     public final AtomicBoolean hasReadOn = new AtomicBoolean();
+
+    /** When the newest segment that a playlist has taken was made, by the calendar. Zero if none has. */
+    public final AtomicLong madeMs = new AtomicLong();
 
     /** How many segments all its tracks stay behind, once waiting for one has not helped. Rungs have to stay in step. */
     final AtomicInteger behind = new AtomicInteger();
