@@ -52,7 +52,9 @@ mean, busiest = capture.mbps(phases[0][1], phases[2][2])
 if busiest <= CAP and mean < CAP * .8: raise RuntimeError(f"too little load: {mean}")
 check(busiest <= CAP, f"central keeps to its cap of {CAP} Mbps: it sent {mean}, and {busiest} in the busiest second")
 # The kernel answers any connection, so the promise leaves out packets without data.
-busiest = capture.mbps(*phases[3][1:3], lambda packet: packet.has_data)[1]
+mean, busiest = capture.mbps(*phases[3][1:3], lambda packet: packet.has_data)
+if busiest <= CAP and mean < CAP * .7: raise RuntimeError(f"too little load under nonsense: {mean}")
+if not any(phases[3][3]): raise RuntimeError("no scheduler answered any nonsense")
 check(busiest <= CAP, f"and under nonsense: {busiest} in the busiest second, in packets with data")
 for node in sch:
     share, busiest = mbps(node, "directory_cap_bytes_per_second", 3), capture.mbps(*phases[3][1:3], lambda packet: packet.has_data and packet.is_tcp and packet.port == node.port)[1]

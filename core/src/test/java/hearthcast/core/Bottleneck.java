@@ -30,7 +30,6 @@ final class Bottleneck implements Transport {
 
     double packetsPerS = Double.MAX_VALUE;
     long offeredPackets;
-    int[] dbg = new int[2];
 
     /** Above this queue all sources slow down, as the real path's do at full size. */
     long yieldsAtUs = Long.MAX_VALUE;
@@ -114,7 +113,6 @@ final class Bottleneck implements Transport {
 
         Connection(Ticket ticket, int first, int end, Listener listener) {
             this.ticket = ticket;
-            dbg[hearthcast.core.catalog.SegmentKey.track(ticket.segment()) == 0 ? 0 : 1]++;
             this.first = first;
             this.end = end;
             this.listener = listener;

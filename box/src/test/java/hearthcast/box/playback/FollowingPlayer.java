@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 
 /** Tunes in to a {@link ScriptedEncoder}'s channel at the gateway, and reloads the top rung at the URL that it is given. */
 final class FollowingPlayer {
@@ -27,10 +28,13 @@ final class FollowingPlayer {
     }
 
     static String get(MemoryCluster cluster, String url) throws Exception {
-        HttpResponse<byte[]> answer = cluster.get("tv/" + url);
-        // A gateway whose process stands still for seconds has to refuse, by promise 2. What it lacks gets another
-        // answer.
-        if (answer.statusCode() == 503 && new String(answer.body(), UTF_8).contains("it did not arrive in time")) {
+        FutureTask<HttpResponse<byte[]>> asked = new FutureTask<>(() -> cluster.get("tv/" + url));
+        boolean hasStoodStill = standsStillDuring(asked);
+        HttpResponse<byte[]> answer = asked.get();
+        // Only then does promise 2 make a gateway refuse what it has.
+        if (hasStoodStill
+                && answer.statusCode() == 503
+                && new String(answer.body(), UTF_8).contains("it did not arrive in time")) {
             Thread.sleep(Duration.ofSeconds(
                     answer.headers().firstValueAsLong("Retry-After").orElseThrow()));
             answer = cluster.get("tv/" + url);
@@ -39,6 +43,18 @@ final class FollowingPlayer {
                 .as("%s: %s", url, new String(answer.body(), UTF_8))
                 .isEqualTo(200);
         return new String(answer.body(), UTF_8);
+    }
+
+    /** Runs it, and tells whether this process was held up for half a second meanwhile. */
+    private static boolean standsStillDuring(Runnable work) throws InterruptedException {
+        long lookedNs = System.nanoTime();
+        long longestNs = 0;
+        Thread worker = Thread.startVirtualThread(work);
+        for (boolean isOver = false; !isOver; lookedNs = System.nanoTime()) {
+            isOver = worker.join(Duration.ofMillis(50));
+            longestNs = Math.max(longestNs, System.nanoTime() - lookedNs);
+        }
+        return longestNs > Duration.ofMillis(500).toNanos();
     }
 
     /** Each segment's URL, by its media sequence number or by its time on the MPD's timeline. */

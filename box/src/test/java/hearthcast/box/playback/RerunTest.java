@@ -2,7 +2,6 @@ package hearthcast.box.playback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
@@ -339,9 +338,12 @@ class RerunTest extends ChannelStage {
                 Files.delete(encoder.folder.resolve("900-" + segment + ".m4s"));
             }
         }
-        Throwable failure = catchThrowable(() -> pass(2 * UNTIL_ENDED_MS));
+        if (isKilled) {
+            pass(2 * UNTIL_ENDED_MS);
+        } else {
+            assertThatThrownBy(() -> pass(2 * UNTIL_ENDED_MS)).hasMessageContaining("stays as it is");
+        }
 
-        assertThat(String.valueOf(failure).contains("stays as it is")).isEqualTo(!isKilled);
         assertThat(cluster.text("tv/900.m3u8")).contains("900-7.m4s", "ENDLIST");
         assertThat(cluster.text("tv/900-7.m4s")).isEqualTo("a 900 7");
     }

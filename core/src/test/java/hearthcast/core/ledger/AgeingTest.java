@@ -162,6 +162,18 @@ class AgeingTest {
         assertThat(claim(term(23, false), 1)).isEqualTo(Outcome.OVERTAKEN);
     }
 
+    @Test
+    void ofBlindStartsItKeepsTheLastFour() {
+        for (int day = 1; day <= 30; day++) {
+            claim(term(day, true), 0);
+        }
+        age(Duration.ofDays(8));
+        claim(term(31, true), 0);
+
+        assertThat(claim(term(27, true), 1)).isEqualTo(Outcome.TOO_OLD);
+        assertThat(claim(term(28, true), 1).isFresh()).isTrue();
+    }
+
     /** 0.6.0 stamped them with a count of receipts, which says nothing of their age. */
     @ParameterizedTest
     @ValueSource(longs = {0, 1L << 30, 1L << 37, (1L << 38) - 1})

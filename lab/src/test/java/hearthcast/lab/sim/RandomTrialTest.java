@@ -3,7 +3,6 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
-import hearthcast.core.cap.Floors;
 import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
@@ -52,15 +51,31 @@ class RandomTrialTest {
             @Override
             public OriginCore origin(
                     Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
-                long tooMuch = limiter.bytesPerS() * 11 / 10;
-                limiter.setCap(tooMuch, env.nowUs());
-                // The sound reservations would set the limiter right again.
-                return super.origin(
-                        env,
-                        directory,
-                        keys,
-                        limiter,
-                        new Reservations(env::nowUs, 0, new Reservations.Fixed(tooMuch, Floors.NONE, _ -> {})));
+                OriginCore sound = super.origin(env, directory, keys, limiter, reservations);
+                Node aTenthOver = new Node() {
+                    private long tooMuch;
+
+                    @Override
+                    public void onDatagram(DirectBuffer datagram, int length, long from) {
+                        sound.node().onDatagram(datagram, length, from);
+                        raiseLimit();
+                    }
+
+                    @Override
+                    public void onWake() {
+                        sound.node().onWake();
+                        raiseLimit();
+                    }
+
+                    /** Each time that the reservations have set it right. */
+                    private void raiseLimit() {
+                        if (limiter.wholeBytesPerS() != tooMuch) {
+                            limiter.setCap(limiter.wholeBytesPerS() * 11 / 10, env.nowUs());
+                            tooMuch = limiter.wholeBytesPerS();
+                        }
+                    }
+                };
+                return new OriginCore(aTenthOver, sound.source(), sound.onPublished(), sound.counters());
             }
         };
 
