@@ -3,6 +3,7 @@ package hearthcast.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Home;
+import hearthcast.core.cap.Floors;
 import hearthcast.core.cap.Reservations;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.origin.EgressLimiter;
@@ -51,31 +52,14 @@ class RandomTrialTest {
             @Override
             public OriginCore origin(
                     Env env, Directory directory, Keyring keys, EgressLimiter limiter, Reservations reservations) {
-                OriginCore sound = super.origin(env, directory, keys, limiter, reservations);
-                Node aTenthOver = new Node() {
-                    private long tooMuch;
-
-                    @Override
-                    public void onDatagram(DirectBuffer datagram, int length, long from) {
-                        sound.node().onDatagram(datagram, length, from);
-                        raiseLimit();
-                    }
-
-                    @Override
-                    public void onWake() {
-                        sound.node().onWake();
-                        raiseLimit();
-                    }
-
-                    /** Each time that the reservations have set it right. */
-                    private void raiseLimit() {
-                        if (limiter.wholeBytesPerS() != tooMuch) {
-                            limiter.setCap(limiter.wholeBytesPerS() * 11 / 10, env.nowUs());
-                            tooMuch = limiter.wholeBytesPerS();
-                        }
-                    }
-                };
-                return new OriginCore(aTenthOver, sound.source(), sound.onPublished(), sound.counters());
+                // Its lease keeps it to its share, of which it leaves nothing for placement.
+                long share = limiter.bytesPerS();
+                return super.origin(
+                        env,
+                        directory,
+                        keys,
+                        limiter,
+                        new Reservations(env::nowUs, 0, new Reservations.Fixed(share, Floors.NONE, _ -> {})));
             }
         };
 
