@@ -67,6 +67,24 @@ That decides how much of another encoder is recorded, and whether a channel coun
 | Take all that the other encoder lists | It repeats the whole event. |
 | **The index notes each keeper's time, and a successor asks them again** | Chosen. Each difference is on one calendar, whatever that says. The median outvotes one that was set meanwhile, and the publishers' calendars break a tie. It rides on the probes, at about 16 bytes a keeper. |
 
+### Taken is not made
+
+An independent tester then broke that on real processes. The index was dated when it *took* its newest segment, which may be long after the encoder made it. The spare encoder's part began that much later, and nothing said so.
+
+| The first publisher took its last segment late, since | Left out |
+|---|--:|
+| The origins were down when its encoder died | 22 s |
+| It had died just before its encoder, and was restarted | 26 s |
+| Its source was slow, and it died behind | 16 s |
+
+Reading found two more, which `SpareEncoderTest` showed. A standby measured the missed time once, and so lost all the time in which it could not read its own source. And it took ten minutes at most, even of an `EVENT` playlist.
+
+| When a segment was made | Why not, or why |
+|---|---|
+| Its file's date, or `EXT-X-PROGRAM-DATE-TIME` | Another machine's calendar, and often absent |
+| Always the last one's time, plus its duration | An encoder that pauses or drifts would be dated ever earlier, and all that would be repeated |
+| **When it was seen to be listed; if nobody was looking, by the durations since the last** | Chosen (`EncoderTime`). The index notes how late it took its newest, and a successor adds that. So it also owes what was held back for late growth. |
+
 ## A rerun
 
 The manual promises that a later run with a finished encoder replaces a recording that has gaps, or whose start 0.6.0 dropped. `Remake` was a second kind of publisher for that, with its own patience, and it exited with 0 when it gave up.
@@ -118,6 +136,6 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - What an encoder no longer lists, and only lost disks had, stays lost.
 - A publisher that has never read an index, and finds none in reach, begins another programme: a standby after 30 s, and a plain start at once. So does a standby that lacks a page which only a dead publisher had; a plain start then fails. Waiting for good would keep the past and lose the rest. Splicing the two once the origin returns was not tried.
 - A lone origin whose calendar is set between an index and its successor misleads that. In DASH, two encoders' `availabilityStartTime` decide the seam.
-- Segments that a publisher was holding back for late growth when it died are left out by another encoder.
+- HLS encoders are taken to be equally far from the event. One that had fallen behind before it died, or whose playlist a cache held back, costs the difference. So does a rung that was read more slowly than the others.
 - A rerun mends nothing of a recording that two encoders made.
 - An ended or abandoned channel that lacks a page gives way to a running encoder, but not to a finished one, since the page may only be out of reach.

@@ -99,6 +99,7 @@ public final class LiveStream {
 
     /** See {@link IndexAge}: the note, and the newest segments when it was made. */
     private String clocks = "";
+
     private long lateMs;
 
     private List<LiveTrack.Taken> clocked = List.of();
@@ -382,8 +383,8 @@ public final class LiveStream {
     /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
         TitleIndex own = Objects.requireNonNull(offeredIndex);
-        long ageMs =
-                IndexAge.missedMs(own, destination.store().clocks(listing().title().id()), env.calendar());
+        long ageMs = IndexAge.missedMs(
+                own, destination.store().clocks(listing().title().id()), env.calendar());
         Adoption from = new Adoption(own, 0, new Leap(env.calendar(), own, ageMs, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;

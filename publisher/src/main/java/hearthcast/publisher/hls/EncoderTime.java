@@ -43,7 +43,8 @@ final class EncoderTime {
             // Another encoder's edge has moved on since the adoption.
             missedMs = hasListed ? missedMs + freshMs : Math.max(missedMs, nowMs - madeMs);
         }
-        boolean sawThemCome = !fresh.isEmpty() && nowMs - lookedMs <= fresh.getLast().durationMs();
+        boolean sawThemCome =
+                !fresh.isEmpty() && nowMs - lookedMs <= fresh.getLast().durationMs();
         madeMs = follows && !sawThemCome ? Math.min(nowMs, madeMs + freshMs) : nowMs;
         hasListed = true;
     }
