@@ -14,12 +14,14 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.catalog.WideLine;
 import hearthcast.core.origin.Origin;
+import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transfer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ class MeritTest {
     private static final long LOW = SegmentKey.onTrack(SEGMENT, 1);
 
     private final Stage stage = new Stage(SHARD_A);
+    private final List<Home> boxes = new ArrayList<>();
     private Origin origin;
 
     @Test
@@ -45,6 +48,7 @@ class MeritTest {
 
         assertThat(origin.level(box.centralTicket(LOW, Rank.BACKGROUND, 0))).isLessThan(viewersTry);
         assertThat(origin.level(box.centralTicket(SEGMENT, Rank.AHEAD, 0))).isLessThan(viewersTry);
+        assertThat(origin.level(box.centralTicket(SEGMENT, Rank.SOON, 60_000_000))).isLessThan(viewersTry);
         assertThat(origin.level(box.centralTicket(SEGMENT, Rank.COPY, 0))).isGreaterThan(viewersTry);
     }
 
@@ -108,6 +112,34 @@ class MeritTest {
     }
 
     @Test
+    void underAShortCapATreeOfPartsHasOneRootAndItsRelaysNeverCutEachOtherOff() {
+        start(MeritTest::inParts, 120);
+        origin = stage.origin(1_200_000);
+        stage.transport.script = Scripted::flow;
+        long top = SegmentKey.onTrack(LIVE, Track.partsOf(0));
+        for (int part = 100; part < 116; part++) {
+            origin.onPublished(SegmentKey.onTrack(top, Track.partsOf(1)) + part);
+            origin.onPublished(top + part);
+            stage.runMs(500);
+            for (int nth = 0; nth < 4; nth++) {
+                new Puppet(stage, VIEWER + 4 * part + nth).list(top + part, _ -> {});
+            }
+        }
+
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID))
+                .hasSizeGreaterThan(10 * Reel.STRIPES)
+                .filteredOn(order -> order.read(new OrderDecoder()).root() != 0)
+                .as("the first stripe may have taken a second, while there was room")
+                .hasSizeLessThanOrEqualTo(Reel.STRIPES + 1);
+        assertThat(boxes).anyMatch(box -> box.counters().get(HomeCounter.BUSY_REPLIES) > 0);
+        assertThat(stage.transport.transfers)
+                .filteredOn(each -> !each.ticket.isCentral() && each.ticket.plea().rank() == Rank.NEEDED)
+                .filteredOn(each -> each.provenBytes > 0)
+                .isNotEmpty()
+                .allMatch(each -> each.verifiedChunks() == each.end - each.first);
+    }
+
+    @Test
     void aViewerThatOriginsKeepTurningAwayBidsSeldomAndIsServedSoonAfterTheyHaveRoom() {
         start(MeritTest::oneRung, 0);
         stage.transport.script = transfer -> transfer.finish(Transfer.End.BROKEN);
@@ -135,15 +167,16 @@ class MeritTest {
                 .allMatch(line -> line == 0 || line >= wide);
     }
 
-    private void start(UnaryOperator<List<Track>> ladder, int boxes) {
+    private void start(UnaryOperator<List<Track>> ladder, int boxCount) {
         List<Title> titles = Stage.ladder(64).titles().stream()
                 .map(title -> title.withTracks(ladder.apply(title.tracks())))
                 .toList();
         stage.catalog = Catalog.of(titles);
         stage.shard(SHARD_A);
         origin = stage.origin(40_000_000);
-        for (int serial = 1; serial <= boxes; serial++) {
-            stage.box(serial, new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40), MemoryCache.full(stage.catalog));
+        for (int serial = 1; serial <= boxCount; serial++) {
+            Offer offer = new Offer(2, Stage.UPLINK_BYTES_PER_S, 1L << 40);
+            boxes.add(stage.box(serial, offer, MemoryCache.full(stage.catalog)));
         }
         stage.runMs(20_000);
     }

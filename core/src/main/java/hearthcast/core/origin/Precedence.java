@@ -55,6 +55,9 @@ final class Precedence {
     private static final int UNIT_MS = 16;
     private static final long DUE_NOW_US = 4_500_000;
 
+    /** A copy claims a whole run as due soon. That holds for what its viewer is about to claim likewise. */
+    private static final long DUE_SOON_US = 4 * DUE_NOW_US;
+
     private record Part(long segment, int stripe) {}
 
     /** How often one shard's boxes have been sent a part, and when last. */
@@ -152,7 +155,8 @@ final class Precedence {
             return Merit.of(isFirst ? Takers.EVERYONE : Takers.CROWD, haste, lowest);
         } else if (!pass.isCold() || haste == Haste.DUE) {
             // Its viewer asks for itself when it must, and the next may never come.
-            return Merit.of(Takers.FEW, haste, lowest);
+            boolean isFarAhead = haste == Haste.SOON && ticket.plea().dueUs() > DUE_SOON_US;
+            return Merit.of(Takers.FEW, isFarAhead ? Haste.AHEAD : haste, lowest);
         }
         // In a cold fleet every viewer to come will lack it. A lowest rung that is cheap is not left until they do.
         boolean isAhead = lowest && reel.isCheap() && nowUs - throngUs > STANDING_BACK_US;

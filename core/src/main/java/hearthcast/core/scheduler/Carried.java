@@ -66,6 +66,11 @@ final class Carried {
         return root && children >= Tree.MOST_CHILDREN && crowd.reel.isOfParts();
     }
 
+    /** Whether a tree of parts hangs on it, so that its box should be given no other stripe. */
+    boolean leadsParts() {
+        return level <= 1 && !gone && !retired && crowd.reel.isOfParts();
+    }
+
     /** What it takes in. */
     double bytesPerS() {
         return Crowd.relayBytesPerS(crowd.reel, rung, stripe);

@@ -216,6 +216,7 @@ final class Orders {
                         && each.copies.size() < Sizes.MAX_COPIES
                         // A box before 0.7.0 knows no tracks of parts.
                         && (each.takesCuts || !crowd.reel.isOfParts())
+                        && (leastBytesPerS == 0 || each.copies.stream().noneMatch(Carried::leadsParts))
                         && each.bytesPerS >= (1 + each.relays) * leastBytesPerS);
         Carried leaf = level == 0 ? bestLeaf(crowd.tree(stripe), ask, inside, nowUs) : null;
         if (leaf != null && (box == null || leaf.box.bytesPerS * leaf.box.trust > 1.2 * box.bytesPerS * box.trust)) {
