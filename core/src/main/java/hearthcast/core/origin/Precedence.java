@@ -73,6 +73,7 @@ final class Precedence {
         final Map<Integer, Sent> byPlace = new HashMap<>(2);
         final long sinceUs;
         int count;
+        boolean isWatched;
 
         Copies(long nowUs) {
             sinceUs = nowUs;
@@ -129,6 +130,7 @@ final class Precedence {
         Copies all = copies.computeIfAbsent(part(ticket, reel, first), _ -> new Copies(nowUs));
         Sent here = all.byPlace.computeIfAbsent(place(ticket, reel), _ -> new Sent());
         againBytes -= merit.isAtLeast(Merit.CROWDS_NEED) && here.count >= firstCopies(ticket, reel) ? bytes : 0;
+        all.isWatched |= ticket.plea().rank() != Rank.BACKGROUND;
         all.count++;
         here.count++;
         here.atUs = nowUs;
@@ -144,7 +146,9 @@ final class Precedence {
         boolean lowest = reel.rung(ticket.segment()) == 0;
         Haste haste = haste(ticket.plea().rank());
         // A relay that catches up does so for viewers who are behind.
-        haste = reel.isLive() && haste == Haste.AHEAD ? Haste.DUE : haste;
+        // And one that has had no guest lately still stands by for those of the others.
+        boolean standsBy = haste == Haste.SOMETIME && made != null && made.isWatched;
+        haste = reel.isLive() && (haste == Haste.AHEAD || standsBy) ? Haste.DUE : haste;
         Sent here = made == null ? null : made.byPlace.get(place(ticket, reel));
         boolean isAwaited = reel.isLive() ? haste != Haste.SOMETIME : haste == Haste.NOW;
         boolean isFirst = made == null || made.count == 0;
