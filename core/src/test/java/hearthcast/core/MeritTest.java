@@ -48,7 +48,8 @@ class MeritTest {
 
         assertThat(origin.level(box.centralTicket(LOW, Rank.BACKGROUND, 0))).isLessThan(viewersTry);
         assertThat(origin.level(box.centralTicket(SEGMENT, Rank.AHEAD, 0))).isLessThan(viewersTry);
-        assertThat(origin.level(box.centralTicket(SEGMENT, Rank.SOON, 60_000_000))).isLessThan(viewersTry);
+        assertThat(origin.level(box.centralTicket(SEGMENT, Rank.SOON, 60_000_000)))
+                .isLessThan(viewersTry);
         assertThat(origin.level(box.centralTicket(SEGMENT, Rank.COPY, 0))).isGreaterThan(viewersTry);
     }
 
@@ -133,7 +134,8 @@ class MeritTest {
                 .hasSizeLessThanOrEqualTo(Reel.STRIPES + 1);
         assertThat(boxes).anyMatch(box -> box.counters().get(HomeCounter.BUSY_REPLIES) > 0);
         assertThat(stage.transport.transfers)
-                .filteredOn(each -> !each.ticket.isCentral() && each.ticket.plea().rank() == Rank.NEEDED)
+                .filteredOn(
+                        each -> !each.ticket.isCentral() && each.ticket.plea().rank() == Rank.NEEDED)
                 .filteredOn(each -> each.provenBytes > 0)
                 .isNotEmpty()
                 .allMatch(each -> each.verifiedChunks() == each.end - each.first);

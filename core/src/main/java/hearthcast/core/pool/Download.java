@@ -45,6 +45,11 @@ public abstract class Download {
     /** A relay's rests at a full origin double so often. The last outlasts its interest in the segment. */
     private static final int RELAY_DOUBLINGS = 5;
 
+    /** They double after so many tries, or after one for each such part of a segment's length. */
+    private static final int LEAST_RELAY_TRIES = 3;
+
+    private static final long TRY_EVERY_US = 400_000;
+
     /** A pass for another origin is awaited this long. Origins ask each other, so a player waits only once. */
     private static final long OTHER_PASS_US = 500_000;
 
@@ -615,7 +620,9 @@ public abstract class Download {
     /** A viewer keeps trying. Relays are many, so their bids must not add up while an origin is full. */
     private int refusedDoublings() {
         if (home.forCopy && pool.reel.isLive()) {
-            return Math.min(RELAY_DOUBLINGS, originRefusals / 3);
+            // Stripes take turns under a small cap, and the last must not be resting when its turn comes.
+            long tries = Math.max(LEAST_RELAY_TRIES, pool.reel.periodUs() / TRY_EVERY_US);
+            return (int) Math.min(RELAY_DOUBLINGS, originRefusals / tries);
         }
         return home.forCopy && rung > 0 ? Math.min(2, originRefusals / 2) : 0;
     }

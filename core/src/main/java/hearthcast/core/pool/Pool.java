@@ -539,7 +539,7 @@ public final class Pool {
             }
             tendUs = Math.min(tendUs, link.tend(nowUs));
         }
-        if (reel.isOfParts()) {
+        if (reel.isLive()) {
             countSound(nowUs);
         }
         tendUs = Math.min(tendUs, search.tend(nowUs));
