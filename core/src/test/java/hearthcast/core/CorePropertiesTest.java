@@ -33,7 +33,12 @@ class CorePropertiesTest {
     @Property(seed = "2", tries = 50)
     void noSecondHoldsMoreThanTheCapLessOneBurst(@ForAll long seed, @ForAll @IntRange(min = 1_000) int cap) {
         Random random = new Random(seed);
-        EgressLimiter limiter = new EgressLimiter(cap, 0);
+        checkSeconds(new EgressLimiter(cap, 0), cap, random);
+        int small = 1_000 + cap % 300_000;
+        checkSeconds(new EgressLimiter(small, () -> small, 64, 0), small, random);
+    }
+
+    private static void checkSeconds(EgressLimiter limiter, int cap, Random random) {
         TreeMap<Long, Long> sent = new TreeMap<>();
         for (long nowUs = 0;
                 nowUs < 5_000_000;

@@ -147,7 +147,7 @@ public final class OriginProcess implements AutoCloseable {
 
         Endpoint endpoint = Endpoint.bind(loop, Addresses.of(me.listenAt(me.port())));
         ServerSockets.prepare(endpoint.socket(), "origin", admin.metrics());
-        EgressLimiter limiter = new EgressLimiter(0, this::share, Loop.nowUs());
+        EgressLimiter limiter = new EgressLimiter(0, this::share, Pacer.HEADER_BYTES / shrink, Loop.nowUs());
         pacer = new Pacer(loop, limiter, hooks.beforeEgress());
         reservations = new Reservations(
                 KernelClock::sinceBootUs,

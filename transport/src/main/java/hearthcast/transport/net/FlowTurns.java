@@ -44,6 +44,10 @@ final class FlowTurns {
         this.pacer = pacer;
     }
 
+    long bytesPerS() {
+        return pacer.bytesPerS();
+    }
+
     long lateUs() {
         long nowUs = Loop.nowUs();
         return ready.lateUs(nowUs, fresh * Triage.weighedUs(eachUs, nowUs - behindSinceUs));

@@ -15,6 +15,9 @@ public final class Pacer {
     /** The limiter saves up about 10 ms of its rate, so the pacer must come by well within that. */
     static final int TICK_US = 2_000;
 
+    /** About what TCP and IP add to a piece. */
+    public static final double HEADER_BYTES = 64;
+
     private static final int LEAST_PIECES = 8;
     private static final int PACKET_BYTES = 1_400;
 

@@ -2,6 +2,7 @@ package hearthcast.transport.net;
 
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.transfer.Source;
+import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentStore;
 import hearthcast.transport.media.Slice;
 import hearthcast.transport.media.UploadBytes;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Response extends Flow implements UploadBytes.Listener {
     /** Taken from the store for one write: a segment of the lowest rung, and few enough to stay in the core's cache. */
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** A home sees only whole packets, and takes half a second without one for silence. So under a small cap they are shorter. */
+    private static final int PACKETS_PER_S = 20;
 
     private static final int FRAME_OVERHEAD_BYTES = Short.BYTES + Packet.DATA_OVERHEAD_BYTES;
     private static final ThreadLocal<byte[]> FRAMES = ThreadLocal.withInitial(() -> new byte[2 * BATCH_BYTES]);
@@ -65,8 +69,9 @@ final class Response extends Flow implements UploadBytes.Listener {
 
     @Override
     public void onMore() {
+        int packetBytes = Math.clamp(turns.bytesPerS() * headDivisor / PACKETS_PER_S, Manifest.BYTES, Packet.MAX_DATA_BYTES);
         while (bytes != null && bytes.nextPosition() >= 0 && batchBytes() < BATCH_BYTES) {
-            Slice slice = bytes.take(Packet.MAX_DATA_BYTES);
+            Slice slice = bytes.take(packetBytes);
             if (slice != null) {
                 batch.add(slice);
                 readyBytes += cost(slice);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.condition.OS;
 class PacerTest {
     private static final long KEY = 42;
     private static final long CAP = 2_000_000;
+    private static final long TINY_CAP = 10_000;
 
     private record Sent(long atUs, long bytes) {}
 
@@ -108,6 +109,33 @@ class PacerTest {
             long written = pieces.stream().mapToLong(Long::longValue).sum();
             assertThat(paid - written).isGreaterThanOrEqualTo(40L * pieces.size() / 2);
         }
+    }
+
+    @Test
+    void underATinyCapAHomeHearsAPacketSeveralTimesASecond() throws Exception {
+        try (OriginRig rig = OriginRig.atRate(true, TINY_CAP);
+                Socket holder = rig.connect()) {
+            rig.segments.put(KEY, segment(KEY, 20_000));
+            holder.getOutputStream().write(OriginRig.request(KEY));
+            DataInputStream in = new DataInputStream(holder.getInputStream());
+            in.skipNBytes(in.readUnsignedShort());
+
+            assertThat((long) in.readUnsignedShort()).as("the first after the manifest").isLessThan(TINY_CAP / 10);
+        }
+    }
+
+    @Test
+    void mostOfATinyCapIsStillContent() {
+        EgressLimiter limiter = new EgressLimiter(TINY_CAP, () -> TINY_CAP, Pacer.HEADER_BYTES, 0);
+        long piece = limiter.burstBytes() / 2;
+        long content = 0;
+        for (long nowUs = 0; nowUs < 10_000_000; nowUs += Pacer.TICK_US) {
+            if (limiter.tryTake(piece, nowUs)) {
+                limiter.charge((long) Pacer.HEADER_BYTES, nowUs);
+                content += piece;
+            }
+        }
+        assertThat(content / 10).isGreaterThan(TINY_CAP * 7 / 10);
     }
 
     @Test
