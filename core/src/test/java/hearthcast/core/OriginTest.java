@@ -17,6 +17,9 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.wire.Sizes;
+import hearthcast.core.catalog.Topology;
+import hearthcast.core.catalog.Track;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +130,31 @@ class OriginTest {
         assertThat(wins).isBetween(1, 16);
         stage.runMs(30_000);
         assertThat(beatsAPromise(liar)).isTrue();
+    }
+
+    @Test
+    void aPlayerIsStillBelievedThatNeedsSoundAndSubtitlesAndAnIndexBesideItsPictures() {
+        Track slight = new Track(128, 64_000, 4_000, 64, Track.NONE);
+        List<Track> tracks = new ArrayList<>(stage.catalog.title(0).tracks());
+        tracks.addAll(List.of(slight, slight, slight));
+        stage.catalog = Stage.catalog(tracks.toArray(Track[]::new));
+        Puppet player = viewer();
+        for (int sequence = 0; sequence < 3; sequence++) {
+            for (int track = 2; track < tracks.size(); track++) {
+                player.bidAtOrigin(SegmentKey.of(0, track, sequence), Rank.RESCUE).upload.end(Proof.NONE);
+            }
+            assertThat(beatsAPromise(player)).isTrue();
+        }
+    }
+
+    @Test
+    void whileUploadsAreOffACopyGivesWayToWhateverAViewerWantsSoon() {
+        Topology on = stage.topology;
+        stage.topology = new Topology(on.regions(), on.origins(), on.ledgerGroups(), false);
+        Bid copy = bid(Need.FIRST_COPY_OF_LOWEST, 0);
+
+        assertThat(bid(Need.OPTIONAL_TOP, 1).isLeased()).isTrue();
+        assertThat(copy.cutOff).isTrue();
     }
 
     @Test

@@ -3,6 +3,7 @@ package hearthcast.core.origin;
 import hearthcast.core.catalog.Directory;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.Region;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.guard.LiveViewers;
 import hearthcast.core.guard.RateCounter;
 import hearthcast.core.origin.Merit.Haste;
@@ -93,7 +94,10 @@ final class Precedence {
     Merit of(Ticket ticket, Reel reel, int first, long nowUs) {
         int rung = reel.rung(ticket.segment());
         int used = urgentByHome.count(account(ticket), 0, nowUs);
-        if (Pass.behind(ticket).isForCopy()) {
+        if (Pass.behind(ticket).isForCopy() && !directory.topology().peerUpload()) {
+            // Copies that were ordered before the switch go on for a while, and can serve nobody.
+            return Merit.IDLE;
+        } else if (Pass.behind(ticket).isForCopy()) {
             Merit merit = ofCopy(ticket, reel, copies.get(part(ticket, reel, first)), nowUs);
             return used > COPY_TIMES * WINDOW_MS / UNIT_MS && merit.isAtLeast(Merit.NEED) ? Merit.NEED : merit;
         }
@@ -115,6 +119,7 @@ final class Precedence {
         long playingMs = reel.periodUs() / 1_000 * ticket.chunks() / Chunks.COUNT;
         boolean lowest = reel.rung(ticket.segment()) == 0;
         playingMs /= pass.isForCopy() && lowest && !reel.isLive() && reel.isCheap() ? CHEAP_TIMES : 1;
+        playingMs = pass.isForCopy() ? playingMs : (long) ((double) playingMs * weight(reel));
         int units = merit.isAtLeast(Merit.UPPER_NEED) ? (int) (playingMs / UNIT_MS) : 0;
         urgentByHome.count(account(ticket), units, nowUs);
         double bytes = reel.bytes(ticket);
@@ -191,6 +196,15 @@ final class Precedence {
      */
     private static int firstCopies(Ticket ticket, Reel reel) {
         return reel.isOfParts() && reel.chunks(reel.rung(ticket.segment()), 0) == -1 ? Reel.STRIPES : 1;
+    }
+
+    /** A player needs sound, subtitles and a channel's index beside its pictures, and each plays for as long as they do. */
+    private static double weight(Reel reel) {
+        int mostKbps = 1;
+        for (Track track : reel.title().tracks()) {
+            mostKbps = Math.max(mostKbps, track.kbps());
+        }
+        return Math.max(1.0 / CHEAP_TIMES, (double) reel.track(reel.top()).kbps() / mostKbps);
     }
 
     private static Haste haste(Rank claimed) {

@@ -213,7 +213,8 @@ final class Fetch extends Download {
         }
         // Small transfers usually find a free slot. Cutting others off for them would only spread a shortage.
         if (must && lowered && busy < POLITE && leftUs > 2_500_000) {
-            return Rank.SOON;
+            // Where there is only the origin, sound that is read ahead would go before the picture that is awaited.
+            return requested && originRefusals() > 0 && holders() == 0 ? Rank.NEEDED : Rank.SOON;
         } else if (must && leftUs < 2 * URGENT_US) {
             return rung == 0 && isUrgent(nowUs) ? Rank.RESCUE : Rank.NEEDED;
         }

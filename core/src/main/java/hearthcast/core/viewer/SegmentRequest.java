@@ -115,6 +115,9 @@ final class SegmentRequest {
      */
     boolean setAside() {
         stop();
+        if (mayDowngrade && low != null && low.heldBytes() > 0 && (best == null || low.missingBytes() < best.missingBytes())) {
+            best = low;
+        }
         low = null;
         isSetAside = best != null && best.heldBytes() > 0;
         requester = null;
