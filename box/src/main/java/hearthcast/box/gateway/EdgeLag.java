@@ -5,7 +5,8 @@ import java.util.ArrayDeque;
 /**
  * Keeps a live playlist behind the edge, for a player with buffer to spare. In a shortage, upper rungs take about a
  * segment and a half to reach relays. A player that fetches at the very edge takes that wait for a slow line, and stays on
- * the lowest rung. The lag comes out of its buffer, so its picture is no later.
+ * the lowest rung. The lag comes out of its buffer, so its picture is no later. Not for browsers: Shaka Player plays a fixed time
+ * behind the playlist's end, and stalls or jumps back when that is held up.
  */
 final class EdgeLag {
     private static final int MOST_SEGMENTS = 2;

@@ -196,6 +196,7 @@ final class OpenTitles {
                             && !listed.isXml()
                             && !listed.listsPlaylists()
                             && !isReplaced
+                            && !request.player().isBrowser()
                             && !opened.playback().parts().areStated());
             return names(opened.title(), current, request) && !isReplaced
                     ? current

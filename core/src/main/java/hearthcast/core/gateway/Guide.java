@@ -93,10 +93,12 @@ public final class Guide {
         long nowUs = clockUs.getAsLong();
         long segmentUs = segmentUs(title, top);
         boolean isAwaited = !isNear(sequence);
-        start = isAwaited ? sequence : start;
+        // Shaka Player reads a channel's times from one segment, which it does not play, and then begins further on.
+        boolean begins = isAwaited || (title.live() && position == start && sequence > position + 1);
+        start = begins ? sequence : start;
         // A player that had run dry asks for more as soon as it has the last segment, and so still has all of that.
         long leftUs = Math.max(sequence > position ? segmentUs : 0, bufferUs - (nowUs - askedUs));
-        bufferUs = isAwaited ? segmentUs : leftUs + (sequence - position) * segmentUs;
+        bufferUs = begins ? segmentUs : leftUs + (sequence - position) * segmentUs;
         position = sequence;
         askedUs = nowUs;
         latest = NONE;

@@ -101,6 +101,17 @@ class HandOverTest {
     }
 
     @Test
+    void aSegmentThatALivePlayerOnlyProbesIsNotTakenForItsBuffer() {
+        long[] nowUs = {0};
+        Guide guide = new Guide(TOP, _ -> LOWEST, () -> nowUs[0]);
+        ask(guide, CHANNEL, TOP, 8);
+        for (int sequence = 10; sequence <= 14; sequence++, nowUs[0] += 3_500_000) {
+            ask(guide, CHANNEL, TOP, sequence);
+        }
+        assertThat(guide.surplusUs(CHANNEL)).isNegative();
+    }
+
+    @Test
     void aPlayerThatAsksAgainOnALowerRungIsNotPacedPastTheEndOfItsBuffer() {
         long[] nowUs = {0};
         Guide guide = new Guide(TOP, _ -> LOWEST, () -> nowUs[0]);
