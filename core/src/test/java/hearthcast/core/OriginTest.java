@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.Puppet.Bid;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Topology;
+import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.EgressLimiter;
 import hearthcast.core.origin.Origin;
 import hearthcast.core.origin.OriginCounter;
@@ -17,8 +19,6 @@ import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.wire.Sizes;
-import hearthcast.core.catalog.Topology;
-import hearthcast.core.catalog.Track;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -141,7 +141,9 @@ class OriginTest {
         Puppet player = viewer();
         for (int sequence = 0; sequence < 3; sequence++) {
             for (int track = 2; track < tracks.size(); track++) {
-                player.bidAtOrigin(SegmentKey.of(0, track, sequence), Rank.RESCUE).upload.end(Proof.NONE);
+                player.bidAtOrigin(SegmentKey.of(0, track, sequence), Rank.RESCUE)
+                        .upload
+                        .end(Proof.NONE);
             }
             assertThat(beatsAPromise(player)).isTrue();
         }

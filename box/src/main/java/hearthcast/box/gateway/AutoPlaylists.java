@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Writes the playlists of an automatic stream. They are those of a ladder's top rung, with {@link Target#AUTO} before each name. */
+/** Writes the playlists of an automatic stream. They are those of a rung, with {@link Target#AUTO} before each name. */
 final class AutoPlaylists {
     private static final Pattern BANDWIDTH = Pattern.compile("(?<=[:,]\\s?(?:AVERAGE-)?BANDWIDTH=)[0-9]+");
 
@@ -34,6 +34,20 @@ final class AutoPlaylists {
             return ladder == other.ladder && codecs().equals(other.codecs());
         }
 
+        /** The lines of its automatic stream. */
+        String twin() {
+            return justAbove(tag) + "\n" + automatic(uri.text()) + "\n";
+        }
+
+        /** Only the top rung's are known to cover those of every other. */
+        Variant withCodecsOf(Variant top) {
+            String own = tag.attribute("CODECS");
+            String wider = top.tag.attribute("CODECS");
+            return own == null || wider == null
+                    ? this
+                    : new Variant(new PlaylistLine(0, tag.text().replace(own, wider)), uri, ladder);
+        }
+
         private Set<String> codecs() {
             return Stream.of(Objects.requireNonNullElse(tag.attribute("CODECS"), "")
                             .split(",", -1))
@@ -45,7 +59,8 @@ final class AutoPlaylists {
     /**
      * A top playlist with an automatic stream for each ladder that can have one for this player. Each comes before its ladder, since
      * players start with the first, and claims one bit a second more than the top rung, since players climb to the highest.
-     * Other ladders stay as they were published.
+     * Other ladders stay as they were published. A page's script adapts, and would stall on a rung that has become too dear while
+     * it was there, so for it each rung between the top and the lowest has such a stream too.
      *
      * @param keepsRungs whether its ladder's variants stay too, for a menu of qualities, a small screen or a weak home network
      */
@@ -53,6 +68,7 @@ final class AutoPlaylists {
         List<PlaylistLine> lines = PlaylistLine.split(published.text());
         List<Variant> variants = new ArrayList<>();
         List<Variant> tops = new ArrayList<>();
+        List<Variant> middles = new ArrayList<>();
         PlaylistLine tag = null;
         for (PlaylistLine line : lines) {
             tag = line.tag().equals("EXT-X-STREAM-INF") ? line : tag;
@@ -60,7 +76,7 @@ final class AutoPlaylists {
                 String playlist = Rungs.resolve(path, line.text());
                 variants.add(new Variant(tag, line, rungs.ladderOf(playlist)));
                 if (rungs.isOffered(playlist, player)) {
-                    tops.add(variants.getLast());
+                    (rungs.isTop(playlist) ? tops : middles).add(variants.getLast());
                 }
             }
         }
@@ -71,8 +87,15 @@ final class AutoPlaylists {
                     .filter(each -> each.ladder == top.ladder)
                     .findFirst()
                     .orElseThrow();
-            before.merge(first.tag, justAbove(top.tag) + "\n" + automatic(top.uri.text()) + "\n", String::concat);
+            before.merge(first.tag, top.twin(), String::concat);
             variants.stream().filter(top::standsFor).forEach(rung -> replaced.addAll(List.of(rung.tag, rung.uri)));
+        }
+        for (Variant middle : keepsRungs ? middles : List.<Variant>of()) {
+            tops.stream()
+                    .filter(top -> top.standsFor(middle))
+                    .findFirst()
+                    .ifPresent(top ->
+                            before.merge(middle.tag, middle.withCodecsOf(top).twin(), String::concat));
         }
         StringBuilder text = new StringBuilder();
         for (PlaylistLine line : lines) {

@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import hearthcast.box.gateway.OpenTitles.Found;
 import hearthcast.client.Fetched;
 import hearthcast.client.index.Piece;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -23,14 +24,13 @@ final class AutoStreams {
         this.memory = memory;
     }
 
-    /** @param hasFallback whether players may be sent to a CDN, which has only the published rungs */
-    Found find(Title title, Request request, boolean hasFallback) throws Unavailable, InterruptedException {
+    Found find(Title title, Request request) throws Unavailable, InterruptedException {
         Target asked = request.target();
         boolean isAuto = asked.isAuto() && !rungs(title, request).lists(asked.file());
         Target target = isAuto ? asked.published() : asked;
         Found found = titles.find(title, request.withTarget(target));
         if (found instanceof Found.Text(Document document, String query)) {
-            if (document.listsPlaylists() && (isAuto || (request.isOfferedAuto() && !hasFallback))) {
+            if (document.listsPlaylists() && (isAuto || request.isOfferedAuto())) {
                 Rungs rungs = rungs(title, request);
                 return new Found.Text(
                         AutoPlaylists.top(document, target.path(), rungs, request.player(), !isAuto), query);
@@ -52,6 +52,31 @@ final class AutoStreams {
                 : found;
     }
 
+    /**
+     * What takes this file's place at a CDN, which has only the published ones. There an MP4's segment comes without its
+     * initialisation, so it has to be of the rung that the player got last. Call it for every request, and before it is answered.
+     */
+    Target atCdn(Title title, Target asked) {
+        Contents last = asked.isBare() ? null : titles.open(title).lastIndex();
+        if (last == null || PartName.parse(asked.path()) != null) {
+            return asked;
+        }
+        Rungs rungs = new Rungs(title, last.index());
+        boolean isAuto = asked.isAuto() && !rungs.lists(asked.file());
+        Target own = isAuto ? asked.published() : asked;
+        List<Piece> pieces = last.index().files().getOrDefault(own.file(), List.of());
+        if (pieces.isEmpty() || title.track(pieces.getFirst().track()) == null) {
+            return own;
+        }
+        Piece piece = pieces.getFirst();
+        int track = titles.open(title).mixture().decodable(title.top(piece.track()), piece.track(), isAuto);
+        if (track == piece.track()) {
+            return own;
+        }
+        String lower = rungs.nameOf(SegmentKey.onTrack(piece.key(title.id()), track));
+        return lower == null || lower.contains("//") || !own.version().isEmpty() ? asked : own.withPath(lower);
+    }
+
     /** A live ladder may stop being seamless. Its player then gets the top rung, and is steered off it like any other. */
     private Found choose(Found.File top, String name, Rungs known, Request request)
             throws Unavailable, InterruptedException {
@@ -60,7 +85,7 @@ final class AutoStreams {
         try (Memory.Share room =
                 memory.take(key, piece.length(), request.patience().left())) {
             boolean hasChoice =
-                    top.pieces().size() == 1 && piece.edition() == Piece.OWN && known.isSeamlessTop(piece.track());
+                    top.pieces().size() == 1 && piece.edition() == Piece.OWN && known.hasChoice(piece.track());
             Rungs near = hasChoice ? titles.pages().withRungsOf(key, known, request.patience()) : known;
             Fetched best = hasChoice
                     ? top.playback().fetchBest(known.title(), piece, segment -> isListed(near, segment), request, room)
@@ -70,7 +95,7 @@ final class AutoStreams {
             if (best != null && best.segment() != key) {
                 // One rung's live segment may be listed an index later than another's.
                 rungs = near.nameOf(best.segment()) != null ? near : newest(known.title(), request);
-                lower = rungs.isSeamlessTop(piece.track()) ? rungs.nameOf(best.segment()) : null;
+                lower = rungs.hasChoice(piece.track()) ? rungs.nameOf(best.segment()) : null;
                 best = lower == null ? null : best;
             }
             List<Piece> pieces = lower == null
@@ -85,6 +110,14 @@ final class AutoStreams {
             ByteArrayOutputStream initialization = new ByteArrayOutputStream();
             for (Piece part : map) {
                 initialization.writeBytes(top.playback().initialization(part, request, room));
+            }
+            if (!map.isEmpty()) {
+                titles.open(known.title())
+                        .mixture()
+                        .onInitialized(
+                                known.title().top(piece.track()),
+                                piece.track(),
+                                pieces.getFirst().track());
             }
             return new Found.Chosen(
                     new Found.File(top.playback(), top.contentType(), pieces, top.isLive()),

@@ -4,7 +4,9 @@ import hearthcast.client.index.FallbackUrl;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Names a title's fallback in its top playlist as a second pathway, so that a player outlives this box.
@@ -43,7 +45,15 @@ final class Backups {
         StringBuilder own = new StringBuilder();
         StringBuilder added = new StringBuilder(
                 "#EXT-X-CONTENT-STEERING:SERVER-URI=\"" + STEERING + "\",PATHWAY-ID=\"" + OWN + "\"\n");
-        for (PlaylistLine line : PlaylistLine.split(document.text())) {
+        List<PlaylistLine> lines = PlaylistLine.split(document.text());
+        // A player keeps its place in the ladder on changing pathway, so an automatic stream's is taken by its own
+        // rung.
+        Map<String, String> ownRungs = new HashMap<>();
+        lines.stream()
+                .filter(PlaylistLine::isUri)
+                .forEach(rung -> ownRungs.put(
+                        AutoPlaylists.automatic(rung.text()), rung.text().strip()));
+        for (PlaylistLine line : lines) {
             boolean isVariant = line.tag().equals("EXT-X-STREAM-INF");
             boolean isRendition = line.tag().equals("EXT-X-MEDIA") && !"CLOSED-CAPTIONS".equals(line.attribute("TYPE"));
             if (line.tag().equals("EXT-X-CONTENT-STEERING") || (isVariant && line.attribute("PATHWAY-ID") != null)) {
@@ -54,7 +64,7 @@ final class Backups {
                 continue;
             }
             PlaylistLine copy = line;
-            String uri = line.uri();
+            String uri = line.isUri() ? ownRungs.getOrDefault(line.text().strip(), line.uri()) : line.uri();
             if (uri != null && !uri.isEmpty()) {
                 if (!Uris.isPlainRelative(uri) || TrackLayout.hasOwnNames(uri) || uri.contains(Target.AUTO)) {
                     return document;

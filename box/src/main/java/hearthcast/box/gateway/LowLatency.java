@@ -20,9 +20,9 @@ final class LowLatency {
         return request.player() == Player.SCRIPT || request.player() == Player.OTHER;
     }
 
-    Found find(Title title, Request request, boolean hasFallback) throws Unavailable, InterruptedException {
+    Found find(Title title, Request request) throws Unavailable, InterruptedException {
         if (!title.hasParts() || titles.isRevoked()) {
-            return streams.find(title, request, hasFallback);
+            return streams.find(title, request);
         }
         OpenTitle opened = titles.open(title);
         IndexVigil vigil = opened.vigil();
@@ -39,7 +39,7 @@ final class LowLatency {
             return new Found.Parts(title, opened, first, true);
         }
         if (!mayTakeParts(request)) {
-            return streams.find(title, request, hasFallback);
+            return streams.find(title, request);
         }
         Contents known = opened.knownIndex();
         Document reloaded = known == null || target.isBare() ? null : known.document(target.path());
@@ -47,18 +47,18 @@ final class LowLatency {
             new LowLatencyDash(title, opened, request).awaitBeginning();
         }
         if (!vigil.holds(title, request.withTarget(target.isAuto() ? target.published() : target))) {
-            Found found = streams.find(title, request, hasFallback);
+            Found found = streams.find(title, request);
             if (!(found instanceof Found.Text(Document document, String query)) || document.listsPlaylists()) {
                 return found;
             } else if (document.isXml()) {
                 return new Found.Text(new LowLatencyDash(title, opened, request).write(document), query);
             }
         }
-        return mediaPlaylist(title, opened, request, hasFallback);
+        return mediaPlaylist(title, opened, request);
     }
 
     /** After the wait it is found as any other is, so that its player is kept to its programme and its start. */
-    private Found mediaPlaylist(Title title, OpenTitle opened, Request request, boolean hasFallback)
+    private Found mediaPlaylist(Title title, OpenTitle opened, Request request)
             throws Unavailable, InterruptedException {
         IndexVigil vigil = opened.vigil();
         Target target = request.target();
@@ -71,11 +71,11 @@ final class LowLatency {
         }
         Title newest = vigil.isSuperseded() ? titles.title(target, request.patience()) : null;
         if (newest != null && newest.id() > title.id() && newest.programme() == title.programme()) {
-            return find(newest, request, hasFallback);
+            return find(newest, request);
         }
         while (true) {
             Contents before = vigil.anyIndex(request.patience());
-            Found found = streams.find(title, request, hasFallback);
+            Found found = streams.find(title, request);
             if (!(found instanceof Found.Text(Document document, String query))) {
                 return found;
             } else if (!opened.equals(titles.open(title))) {

@@ -21,6 +21,12 @@ final class Mixture {
     /** By top track, the furthest sequence that came from a lower one. */
     private final Map<Integer, Integer> lastLower = new HashMap<>();
 
+    /** The track of the stream that a player is on, and of the initialisation that it was last given there. */
+    private record Decoder(int stream, int track) {}
+
+    /** By ladder. Players of one home share it. */
+    private final Map<Integer, Decoder> decoders = new HashMap<>();
+
     private final SequencedSet<Place> unmixed = new LinkedHashSet<>();
 
     private SoftReference<@Nullable Rungs> shown = new SoftReference<>(null);
@@ -39,6 +45,25 @@ final class Mixture {
     /** They tell the map of a segment that has just left its playlist. */
     synchronized @Nullable Rungs shownBefore() {
         return shownBefore.get();
+    }
+
+    synchronized void onInitialized(int ladder, int stream, int track) {
+        decoders.put(ladder, new Decoder(stream, track));
+    }
+
+    /**
+     * The track whose segments a player can decode without another initialisation. One that has turned to another variant has
+     * loaded that one's.
+     *
+     * @param stream the track that it asks for
+     */
+    synchronized int decodable(int ladder, int stream, boolean isAuto) {
+        Decoder last = decoders.get(ladder);
+        if (last != null && isAuto && last.stream == stream) {
+            return last.track;
+        }
+        decoders.remove(ladder);
+        return stream;
     }
 
     /** Notes that this segment of a top rung is being sent, or a lower rung's in its place. */

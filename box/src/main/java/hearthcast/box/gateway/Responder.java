@@ -33,6 +33,7 @@ final class Responder {
     private final Memory forSegments;
     private final Memory forDocuments;
     private final OpenTitles titles;
+    private final AutoStreams autoStreams;
     private final LowLatency streams;
     private final Starts starts;
     private final Reloaders reloaders;
@@ -51,7 +52,8 @@ final class Responder {
         forDocuments = new Memory(settings.heapBytes() / DOCUMENT_PARTS);
         titles = new OpenTitles(fetcher, forSegments, settings.heapBytes() / INDEX_PARTS, System::nanoTime);
         starts = new Starts(fetcher);
-        streams = new LowLatency(titles, new AutoStreams(titles, forSegments));
+        autoStreams = new AutoStreams(titles, forSegments);
+        streams = new LowLatency(titles, autoStreams);
     }
 
     Counters<GatewayCounter> counters() {
@@ -114,7 +116,8 @@ final class Responder {
                     Backups.steering(fallback != null && !titles.isOverloaded() && !titles.isRevoked()));
             return;
         }
-        String elsewhere = fallback == null || titles.isReused(title, target) ? null : target.at(fallback);
+        Target published = fallback == null ? target : autoStreams.atCdn(title, target);
+        String elsewhere = fallback == null || titles.isReused(title, published) ? null : published.at(fallback);
         if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
             count(GatewayCounter.LEFT_OUT, 1);
             sendAway(elsewhere, title, request, reply);
@@ -123,7 +126,7 @@ final class Responder {
         starts.onRequest(title, target);
         visit.onTitle(title, titles.open(title).lastIndex());
         try {
-            Found found = streams.find(title, request, fallback != null);
+            Found found = streams.find(title, request);
             if (found instanceof Found.Text) {
                 OpenTitle opened = titles.open(title);
                 if (elsewhere != null && opened.isHiddenFrom(Caller.of(request))) {

@@ -37,20 +37,22 @@ record Rungs(Title title, TitleIndex index) {
         return index.files().containsKey(name) || index.playlists().containsKey(name);
     }
 
-    /** Whether it is the top of a ladder whose rungs its publisher has found fit to be mixed. */
-    boolean isSeamlessTop(int track) {
-        return title.top(track) == track
-                && title.rungsBelow(track) > 0
-                && title.hasProvenRungs(track)
-                && index.rungs().stream().anyMatch(rung -> rung.track() == track && rung.isSeamless());
+    /** Whether it has a lower rung, in a ladder that its publisher has found fit to be mixed. */
+    boolean hasChoice(int track) {
+        int top = title.top(track);
+        return title.rungsBelow(track) > 0
+                && title.hasProvenRungs(top)
+                && index.rungs().stream().anyMatch(rung -> rung.track() == top && rung.isSeamless());
     }
 
-    /** Whether this player gets an automatic stream for a media playlist. A range of a file means other bytes on every rung. */
+    /** Whether this player gets an automatic stream for a media playlist. A range of a file means other bytes on every rung.
+     * Parts are chosen only for the top one. */
     boolean isOffered(String playlist, Player player) {
         String text = index.playlists().getOrDefault(playlist, "");
         List<Piece> last = lastOf(playlist);
         return !last.isEmpty()
-                && isSeamlessTop(last.getFirst().track())
+                && hasChoice(last.getFirst().track())
+                && (isTop(playlist) || (player == Player.SCRIPT && !title.hasParts()))
                 && !text.contains("BYTERANGE")
                 && player.takesMixedRungs(text.contains(MAP));
     }
@@ -58,6 +60,11 @@ record Rungs(Title title, TitleIndex index) {
     /** Whether it does, or may have done earlier in a channel. A playlist without a top one has no ladder. */
     boolean mayBeFollowed(String playlist, Player player) {
         return title.live() ? !playlist.equals(index.entry()) : isOffered(playlist, player);
+    }
+
+    boolean isTop(String playlist) {
+        List<Piece> last = lastOf(playlist);
+        return !last.isEmpty() && last.getFirst().track() == ladderOf(playlist);
     }
 
     /** The top track of a media playlist's ladder, or -1. */

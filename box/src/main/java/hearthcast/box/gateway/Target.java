@@ -112,7 +112,10 @@ record Target(
     /** The published file that an automatic stream's URL stands for. */
     Target published() {
         int name = path.lastIndexOf('/') + 1;
-        String file = path.substring(0, name) + path.substring(name + AUTO.length());
+        return withPath(path.substring(0, name) + path.substring(name + AUTO.length()));
+    }
+
+    Target withPath(String file) {
         return new Target(title, file, edition, programme, start, version, token, waited);
     }
 

@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AutoStreamTest {
     private static final String[] PAGE = {"User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN};
     private static final String MP4 = "-hls_segment_type fmp4";
+    private static final String CDN = "https://cdn.example/";
     private static final int SEGMENTS = 4;
 
     @TempDir
@@ -88,6 +89,37 @@ class AutoStreamTest {
                 .singleElement()
                 .asString()
                 .startsWith("show/");
+    }
+
+    @Test
+    void aFallbackTakesNothingAwayAndHasItsOwnRungInItsPlace() throws Exception {
+        publish("");
+        List<String> without = links("show/master.m3u8", PAGE);
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+
+        List<String> variants = links("show/master.m3u8", PAGE);
+
+        assertThat(variants.subList(0, 3)).isEqualTo(without);
+        assertThat(variants.subList(3, variants.size()))
+                .containsExactly(CDN + "v0/index.m3u8", CDN + "v0/index.m3u8", CDN + "v1/index.m3u8");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', v0", MP4 + ", v1"})
+    void aHomeThatIsCutOffSendsItsPlayerToSegmentsThatItCanDecode(String options, String rung) throws Exception {
+        publish(options);
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+        List<String> variants = links("show/master.m3u8", PAGE);
+        List<String> chosen = links(variants.getFirst(), PAGE);
+        List<String> lowest = links(variants.get(2), PAGE);
+        assertThat(cluster.get(chosen.get(1), PAGE).body()).endsWith(files("v1/1.seg"));
+
+        cluster.isCutOff = true;
+
+        assertThat(location(chosen.get(2))).isEqualTo(CDN + rung + "/2.seg");
+        assertThat(location(chosen.get(3))).isEqualTo(CDN + rung + "/3.seg");
+        assertThat(location(lowest.get(2))).isEqualTo(CDN + "v1/2.seg");
+        assertThat(location(chosen.get(3))).as("it has loaded the map again").isEqualTo(CDN + "v0/3.seg");
     }
 
     @Test
@@ -558,6 +590,10 @@ class AutoStreamTest {
                 .filter(line -> !line.isBlank() && !line.startsWith("#"))
                 .map(line -> URI.create(playlist).resolve(line).toString())
                 .toList();
+    }
+
+    private String location(String path) throws Exception {
+        return cluster.get(path, PAGE).headers().firstValue("Location").orElseThrow();
     }
 
     private byte[] files(String... paths) throws Exception {

@@ -108,15 +108,21 @@ class RandomLaddersTest {
             assertThat(first).as("%s", flaw).isEqualTo(published).isEqualTo(second);
             return;
         }
-        assertThat(first.subList(1, first.size())).isEqualTo(published);
+        List<String> automatic =
+                first.stream().filter(link -> link.contains("hearthcast-auto-")).toList();
+        assertThat(first.stream().filter(link -> !automatic.contains(link))).isEqualTo(published);
+        assertThat(automatic).as("one for each rung but the lowest").hasSize(rungs - 1);
         assertThat(second).containsExactly(first.getFirst());
-        List<String> chosen = links(second.getFirst(), PlaylistLine::isUri, PAGE);
-        assertThat(chosen).hasSize(segments);
-        for (int n = 0; n < segments; n++) {
-            Path rung = folder.resolve("v" + ((late >> n & 1) == 1 ? rungs - 1 : 0));
-            assertThat(new String(cluster.get(chosen.get(n), PAGE).body(), ISO_8859_1))
-                    .isEqualTo((isMp4 ? Files.readString(rung.resolve("init.mp4"), ISO_8859_1) : "")
-                            + Files.readString(rung.resolve(n + ".seg"), ISO_8859_1));
+        assertThat(first.getFirst()).startsWith("show/v0/");
+        for (String stream : automatic) {
+            List<String> chosen = links(stream, PlaylistLine::isUri, PAGE);
+            assertThat(chosen).hasSize(segments);
+            for (int n = 0; n < segments; n++) {
+                Path rung = folder.resolve((late >> n & 1) == 1 ? "v" + (rungs - 1) : stream.split("/", -1)[1]);
+                assertThat(new String(cluster.get(chosen.get(n), PAGE).body(), ISO_8859_1))
+                        .isEqualTo((isMp4 ? Files.readString(rung.resolve("init.mp4"), ISO_8859_1) : "")
+                                + Files.readString(rung.resolve(n + ".seg"), ISO_8859_1));
+            }
         }
         List<String> maps = new ArrayList<>();
         for (String playlist : first) {
@@ -124,7 +130,7 @@ class RandomLaddersTest {
         }
         assertThat(maps)
                 .as("a player that changes stream loads a map")
-                .hasSize(isMp4 ? rungs + 1 : 0)
+                .hasSize(isMp4 ? 2 * rungs - 1 : 0)
                 .doesNotHaveDuplicates();
         if (isMp4) {
             assertThat(folder.resolve("v0/init.mp4"))

@@ -115,7 +115,10 @@ final class SegmentRequest {
      */
     boolean setAside() {
         stop();
-        if (mayDowngrade && low != null && low.heldBytes() > 0 && (best == null || low.missingBytes() < best.missingBytes())) {
+        if (mayDowngrade
+                && low != null
+                && low.heldBytes() > 0
+                && (best == null || low.missingBytes() < best.missingBytes())) {
             best = low;
         }
         low = null;

@@ -69,7 +69,8 @@ final class Response extends Flow implements UploadBytes.Listener {
 
     @Override
     public void onMore() {
-        int packetBytes = Math.clamp(turns.bytesPerS() * headDivisor / PACKETS_PER_S, Manifest.BYTES, Packet.MAX_DATA_BYTES);
+        int packetBytes =
+                Math.clamp(turns.bytesPerS() * headDivisor / PACKETS_PER_S, Manifest.BYTES, Packet.MAX_DATA_BYTES);
         while (bytes != null && bytes.nextPosition() >= 0 && batchBytes() < BATCH_BYTES) {
             Slice slice = bytes.take(packetBytes);
             if (slice != null) {

@@ -120,7 +120,9 @@ class PacerTest {
             DataInputStream in = new DataInputStream(holder.getInputStream());
             in.skipNBytes(in.readUnsignedShort());
 
-            assertThat((long) in.readUnsignedShort()).as("the first after the manifest").isLessThan(TINY_CAP / 10);
+            assertThat((long) in.readUnsignedShort())
+                    .as("the first after the manifest")
+                    .isLessThan(TINY_CAP / 10);
         }
     }
 
