@@ -244,6 +244,21 @@ class TwoOriginsTest {
     }
 
     @Test
+    void spellsOfAThinLineBlameNobodyAndDoNotExcuseAnOriginThatTricklesLater() {
+        for (int spell = 0; spell < 3; spell++) {
+            stage.transport.script = transfer -> transfer.flow(150_000);
+            playLadder(8 * spell, 8 * spell + 3);
+            stage.transport.script = transfer -> transfer.flow(5_000_000);
+            playLadder(8 * spell + 3, 8 * spell + 8);
+        }
+        assertThat(stage.outpacedOrigins).isEmpty();
+
+        stage.transport.script = transfer -> transfer.flow(transfer.address == SECOND_ORIGIN ? 100_000 : 5_000_000);
+        playLadder(24, 26);
+        assertThat(playLadder(26, 28)).allMatch(ending -> ending.played >= 0 && SegmentKey.track(ending.played) == 0);
+    }
+
+    @Test
     void aHomeWhoseOwnLineIsThinTriesTheOtherOnceAndBlamesNeither() {
         stage.transport.script = transfer -> transfer.flow(150_000);
 

@@ -44,7 +44,10 @@ final class Paces {
         boolean crawls;
         long atUs = Times.LONG_AGO;
 
-        /** Whether another has been far quicker since its latest reading, and how often in a row that was so before. */
+        /** Whether the line has carried much more since its latest reading, which then shows nothing of the line now. */
+        boolean isOutdated;
+
+        /** Whether the reading after its latest was another's and far quicker, and how often in a row that was so before. */
         boolean isOutpaced;
 
         int relapses;
@@ -58,6 +61,9 @@ final class Paces {
 
     private final Witness witness;
     private final Map<Long, Pace> paces = new TreeMap<>();
+
+    /** The origin of the latest reading. */
+    private long latest;
 
     Paces(Witness witness) {
         this.witness = witness;
@@ -75,13 +81,13 @@ final class Paces {
             return false;
         }
         double bytesPerS = (double) pace.bytes * 1e6 / (double) Math.max(1, pace.sendingUs);
-        read(pace, bytesPerS, bytesPerS < pace.crawlBytesPerS, nowUs);
+        read(from, bytesPerS, bytesPerS < pace.crawlBytesPerS, nowUs);
         return true;
     }
 
     /** It began to send, and fell silent. */
     void onStalled(long origin, long nowUs) {
-        read(paces.computeIfAbsent(origin, _ -> new Pace()), 0, true, nowUs);
+        read(origin, 0, true, nowUs);
     }
 
     /** Whether it crawls, and another is quicker or has yet to be tried. */
@@ -96,7 +102,7 @@ final class Paces {
                 if (other.bytesPerS > QUICKER * own.bytesPerS) {
                     return nowUs - own.atUs < Backoff.doubled(FIRST_AWAY_US, own.relapses, REMEMBERED_US);
                 }
-                tried++;
+                tried += other.isOutdated ? 0 : 1;
             }
         }
         return tried < Math.min(MOST_TRIED, listed) && nowUs - own.atUs < TRIAL_US;
@@ -109,9 +115,11 @@ final class Paces {
 
     void forget() {
         paces.clear();
+        latest = 0;
     }
 
-    private void read(Pace pace, double bytesPerS, boolean crawls, long nowUs) {
+    private void read(long origin, double bytesPerS, boolean crawls, long nowUs) {
+        Pace pace = paces.computeIfAbsent(origin, _ -> new Pace());
         pace.relapses = !crawls ? 0 : pace.isOutpaced ? pace.relapses + 1 : pace.relapses;
         pace.isOutpaced = false;
         pace.bytesPerS = bytesPerS;
@@ -120,13 +128,15 @@ final class Paces {
         pace.bytes = 0;
         pace.sendingUs = 0;
         pace.crawlBytesPerS = 0;
-        paces.forEach((origin, other) -> {
-            if (other.crawls && nowUs - other.atUs <= REMEMBERED_US && bytesPerS > FAR_QUICKER * other.bytesPerS) {
-                other.isOutpaced = true;
-                if (other.relapses > 0) {
-                    witness.originOutpaced(origin);
-                }
+        pace.isOutdated = false;
+        paces.values().forEach(other -> other.isOutdated |= bytesPerS > QUICKER * other.bytesPerS);
+        Pace before = paces.get(latest);
+        if (before != null && before.crawls && bytesPerS > FAR_QUICKER * before.bytesPerS) {
+            before.isOutpaced = true;
+            if (before.relapses > 0) {
+                witness.originOutpaced(latest);
             }
-        });
+        }
+        latest = origin;
     }
 }
