@@ -191,6 +191,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     public CompletableFuture<Fetched> fetch(long segment, Duration deadline, boolean startup, boolean mayDowngrade) {
         return request(
                 segment,
+                true,
                 deadline,
                 (requester, timeUs) ->
                         home().request(segment, timeUs, startup, mayDowngrade, lookout.watching(requester)));
@@ -211,10 +212,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
-        return request(from, deadline, (requester, timeUs) -> home().requestNewest(from, timeUs, requester));
+        return request(from, false, deadline, (requester, timeUs) -> home().requestNewest(from, timeUs, requester));
     }
 
-    private CompletableFuture<Fetched> request(long segment, Duration deadline, ObjIntConsumer<Requester> call) {
+    private CompletableFuture<Fetched> request(long segment, boolean isExact, Duration deadline, ObjIntConsumer<Requester> call) {
         long askedUs = Loop.nowUs();
         if (segment < 0 || !deadline.isPositive() || deadline.compareTo(MAX_DEADLINE) > 0) {
             throw new IllegalArgumentException("cannot fetch segment " + segment + " within " + deadline);
@@ -224,7 +225,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         }
         Pending<Fetched> pending = track();
         long dueUs = askedUs + TimeUnit.MICROSECONDS.convert(deadline);
-        Request request = new Request(segment, pending, dueUs, call);
+        Request request = new Request(isExact ? segment : -1, pending, dueUs, call);
         int title = SegmentKey.title(segment);
         if (directory.listing().knows(title)) {
             if (catalog().title(title) == null) {
@@ -486,7 +487,9 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
 
     /** A fetch as one core was given it. What a core says after it has been replaced is ignored. */
     private final class Request implements Requester {
+        /** By which it can be abandoned, or -1 if it is for whichever is newest. */
         private final long segment;
+
         private final Pending<Fetched> pending;
         private final long dueUs;
         private final ObjIntConsumer<Requester> call;

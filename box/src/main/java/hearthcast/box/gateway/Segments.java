@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ final class Segments {
     private record Name(long segment, Nonce edition, boolean orLower) {}
 
     /** A player that still wants a segment asks again within this long of a 503. */
-    private static final Duration UNATTENDED = Duration.ofSeconds(3);
+    private static final Duration UNATTENDED = Duration.ofSeconds(2);
 
     private record Kept(byte[] content, long atNs) {}
 
@@ -53,6 +54,7 @@ final class Segments {
     }
 
     private final SegmentFetcher fetcher;
+    private final LongSupplier clockNs;
     private final LinkedHashMap<Name, Kept> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Name, CompletableFuture<Fetched>> underway = new HashMap<>();
     private final Map<Long, Attendance> attendances = new HashMap<>();
@@ -65,6 +67,12 @@ final class Segments {
     private volatile @Nullable RefusedException lastRefusal;
 
     Segments(SegmentFetcher fetcher) {
+        this(fetcher, System::nanoTime);
+    }
+
+    /** @param clockNs times how long nobody has waited for a fetch */
+    Segments(SegmentFetcher fetcher, LongSupplier clockNs) {
+        this.clockNs = clockNs;
         this.fetcher = fetcher;
     }
 
@@ -246,7 +254,7 @@ final class Segments {
 
     private synchronized void leave(long segment, boolean hasHungUp) {
         Attendance attendance = Objects.requireNonNull(attendances.get(segment));
-        attendance.leftNs = System.nanoTime();
+        attendance.leftNs = clockNs.getAsLong();
         if (--attendance.waiters == 0 && hasHungUp) {
             abandon(segment);
         }
@@ -270,9 +278,7 @@ final class Segments {
         attendances.computeIfAbsent(name.segment, _ -> new Attendance()).waiters++;
         // A fetch that has outlasted its request must not keep the line from a player that has moved on.
         Map.copyOf(attendances).forEach((other, its) -> {
-            if (its.waiters == 0
-                    && (SegmentKey.rendition(other) == SegmentKey.rendition(name.segment)
-                            || System.nanoTime() - its.leftNs > UNATTENDED.toNanos())) {
+            if (its.waiters == 0 && clockNs.getAsLong() - its.leftNs > UNATTENDED.toNanos()) {
                 abandon(other);
             }
         });

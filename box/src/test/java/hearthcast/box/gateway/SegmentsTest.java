@@ -26,7 +26,8 @@ class SegmentsTest implements SegmentFetcher {
     private static final long UNPUBLISHED = 4;
     private static final Duration ATTEMPT = Duration.ofSeconds(4);
 
-    private final Segments segments = new Segments(this);
+    private long nowNs;
+    private final Segments segments = new Segments(this, () -> nowNs);
     private final Memory.Share room = new Memory(1).tryTake("", 1);
     private final List<Long> abandoned = new CopyOnWriteArrayList<>();
     private final List<Duration> deadlines = new CopyOnWriteArrayList<>();
@@ -76,8 +77,10 @@ class SegmentsTest implements SegmentFetcher {
         segments.onShortage();
         assertThatThrownBy(() -> segments.fetch(STUCK, ATTEMPT, brief, false, room, () -> {}))
                 .isInstanceOf(Unavailable.class);
-        assertThat(abandoned).isEmpty();
+        fetch(AT_HAND, ATTEMPT);
+        assertThat(abandoned).as("the player may be on its way back").isEmpty();
 
+        nowNs += Duration.ofSeconds(3).toNanos();
         fetch(AT_HAND, ATTEMPT);
         assertThat(abandoned).containsExactly(STUCK);
     }
