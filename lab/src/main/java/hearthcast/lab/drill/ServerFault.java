@@ -48,8 +48,8 @@ final class ServerFault {
         if (here.isEmpty() && !(event instanceof Event.Partition)) {
             return;
         }
-        if (event instanceof Event.BadLink || event instanceof Event.ThinLine) {
-            record(recorder -> recorder.notApplied("event " + number + ": only the simulator spoils a server's line"));
+        if (event instanceof Event.BadLink) {
+            record(recorder -> recorder.notApplied("event " + number + ": only the simulator has bad links"));
             return;
         }
         if (event instanceof Event.Kill kill && kill.disk() == Disk.OLD) {
@@ -113,7 +113,9 @@ final class ServerFault {
         Optional<Supervised> process = scene.servers().find(victim);
         return switch (event) {
             case Event.Partition partition -> scene.board().cut(victim, partition.from());
-            case Event.BadLink _, Event.ThinLine _ -> throw new IllegalStateException("not applied: " + event);
+            case Event.BadLink _ -> throw new IllegalStateException("not applied: " + event);
+            // The homes' side applies it.
+            case Event.ThinLine _ -> () -> {};
             case Event.Pause _, Event.Stutter _ -> {
                 process.ifPresent(Supervised::pause);
                 yield () -> process.ifPresent(Supervised::undoPause);

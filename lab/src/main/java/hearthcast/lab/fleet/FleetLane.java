@@ -73,6 +73,7 @@ final class FleetLane implements ViewerDriver.Stage {
     private final LeaseLog leases;
     private final Listing directory;
     private final @Nullable ReceivingLink[] regionLinks;
+    private final ThinLines thinLines;
     private final List<FleetBox> boxes = new ArrayList<>();
     private final Int2ObjectHashMap<HomeSession> sessions = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<HomeWire> wires = new Int2ObjectHashMap<>();
@@ -99,6 +100,7 @@ final class FleetLane implements ViewerDriver.Stage {
                 rig.cluster().spec().topology(true), world.programme().catalogAt(-Rig.LEAD_US));
         regionLinks = new ReceivingLink[world.scenario().regions().size()];
         shareRegionLinks();
+        thinLines = new ThinLines(world, directory.topology().origins(), homes.length, timers);
         Arrays.stream(homes)
                 .filter(home -> home < world.boxes())
                 .forEach(box -> boxes.add(new FleetBox(this, box, disks.apply(box))));
@@ -289,6 +291,12 @@ final class FleetLane implements ViewerDriver.Stage {
     @Nullable
     ReceivingLink regionLink(int region) {
         return regionLinks[region];
+    }
+
+    /** The same for an origin's line, while an event has made it thin. */
+    @Nullable
+    ReceivingLink originLink(long origin) {
+        return thinLines.from(origin, fleet.rig().nowUs());
     }
 
     private void shareRegionLinks() {

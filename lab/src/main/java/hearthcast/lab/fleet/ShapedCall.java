@@ -36,7 +36,7 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
     private final ArrayDeque<Runnable> held = new ArrayDeque<>(1);
     private Dialer.@Nullable Call connection;
     private ReceivingLink.@Nullable Stream downlink;
-    private ReceivingLink.@Nullable Stream regionLink;
+    private ReceivingLink.@Nullable Stream sharedLink;
     private long receivedBytes;
     private boolean closed;
 
@@ -74,9 +74,9 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
             return;
         }
         downlink = session.downlink().open(this);
-        ReceivingLink shared = crossesRegions ? lane.regionLink(session.region()) : null;
-        regionLink = shared == null ? null : shared.open(downlink);
-        connection = dial.apply(regionLink == null ? downlink : regionLink);
+        ReceivingLink shared = isCentral ? lane.originLink(address) : crossesRegions ? lane.regionLink(session.region()) : null;
+        sharedLink = shared == null ? null : shared.open(downlink);
+        connection = dial.apply(sharedLink == null ? downlink : sharedLink);
     }
 
     @Override
@@ -139,8 +139,8 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
         if (downlink != null) {
             downlink.close();
         }
-        if (regionLink != null) {
-            regionLink.close();
+        if (sharedLink != null) {
+            sharedLink.close();
         }
     }
 

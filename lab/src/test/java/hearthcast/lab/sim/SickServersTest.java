@@ -62,6 +62,14 @@ class SickServersTest {
     }
 
     @Test
+    void randomSicknessBreaksNoPromiseAndServiceReturns() {
+        PrintWriter quiet = new PrintWriter(Writer.nullWriter());
+
+        assertThat(RandomTrial.runAll(RandomScenario.FIRST_SICK_SEED, 4, ProductPolicy.DEFAULT, quiet))
+                .allSatisfy(trial -> assertThat(trial.problems()).isEmpty());
+    }
+
+    @Test
     void anEventThatWouldDoNothingIsRefused() {
         assertThatThrownBy(() -> run("hearthcast", 1, 200, ORIGIN + "for_s=1;kind='bad_link'"))
                 .hasMessageContaining("delay_ms or loss");
