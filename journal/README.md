@@ -114,6 +114,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [What the dashboard can know, and how the demo runs its storms](screens.md)
 - [Restores: every command has a stamp, and one merge takes in any copy](restores.md)
 - [Health is what homes see](what-homes-see.md)
+- [Sick is as survivable as dead](sick-servers.md)
 - [Viewing figures: a sample of the present, counted by networks](viewing-figures.md)
 - [A device's token is its id](device-tokens.md)
 

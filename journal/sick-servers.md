@@ -36,6 +36,9 @@ That has a price. Thin homes, whose line is not twice a sick origin's pace, were
 A short reading takes more hiccups for sickness, so the first stay away is 15 s, and the operator hears only of a relapse. A stall after the first frame counts as a reading of 0: it used to pass for service.
 Copies and relays now leave a slow origin too.
 
+**What a drill found.** It first made all three origins thin, to show that the event works, and later one. A third of the requests were then refused to the end: homes remembered that all had crawled,
+and blamed their own lines. The simulator agreed, with 29 of 134, and refused none once a reading stopped counting after the line had carried twice as much. The drill was not run again.
+
 On real processes, at a load of 125 on 32 cores, none of 636 requests was refused or downgraded from 20 s into the fault. `status` failed, and the origin's share had moved. One run.
 
 ## Abandoned seeks
@@ -48,7 +51,12 @@ On real processes, at a load of 125 on 32 cores, none of 636 requests was refuse
 | **Send `HTTP/1.1` early, a byte at a time** | Every answer begins so. A closed socket answers with a reset, whatever the player. It replaced the list of players that never half-close. |
 
 After ten seeks the segment came in 2.2 s, against 21 s before and 2.0 s from a web server.
-In a shortage a fetch outlasts its request by 16 s, so that the next try can join it. It now ends once the player asks for another segment of that rung, or for anything after 3 s.
+In a shortage a fetch outlasts its request by 16 s, so that the next try can join it. It now ends when something else is asked for, once nobody has waited for it for 2 s.
+Ending it at once for another segment of its rung would cost a player that fetches two at a time its chunks, between two redirects. That is from reading.
+
+I guessed that such fetches caused the [minute of refusals after an origin returns empty](bugs/new_origins_idle_the_cap.md). A model on the stage did not bear that out: 8 refused with them, and 6 without.
+That script held once, with 0 of 240, and a trace had refusals end 12 s after the share moved. Both had the earlier rule. Three more runs, at loads over 90, were refused 5% to 16% before any fault:
+origins then sent 20 Mbps of their 23.4, and the viewers need 19.2. So the issue stays open.
 
 ## Dead IPv4, and a dead flow
 
@@ -61,10 +69,12 @@ The choice goes by the shards alone. A home whose flow or family is dead only to
 ## Too many channels
 
 Live uploads took turns, so each channel got too little. They now wait by their edition's id, which needs no state and is the same at all of a channel's keepers.
+Two origins shared one core of a busy machine, one run each. Ten channels kept up, and 90 more joined. In the last 20 s none kept up before, and now 18 did, among them eight of the first ten.
+Why the other two did not was not traced, and rounds stored fell from 616 to 479, at another load. Publishers' probes still wait in no line, and the [run with 200](bugs/origins_collapse_under_channels.md) was not repeated.
 A channel that goes on in a new edition becomes the newest. Publishers of 0.6.0 name no title, and go first.
 
 ## Preheating
 
 `--preheat` only watched. Its poll now tells schedulers that it waits, and the wish lapses 10 s after the last, so nothing is stored and none outlives its publisher.
 Going first in the queue was not enough, since every box of a small fleet is in the middle of eight other titles. So such a fill replaces the one in hand.
-It keeps the lowest rank at origins, and never takes the cap from viewers.
+It keeps the lowest rank at origins. On the stage, behind 300 titles and with 2, 5 or 24 boxes, two copies take under 40 s, where one takes 13.

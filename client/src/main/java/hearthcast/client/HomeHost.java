@@ -215,7 +215,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         return request(from, false, deadline, (requester, timeUs) -> home().requestNewest(from, timeUs, requester));
     }
 
-    private CompletableFuture<Fetched> request(long segment, boolean isExact, Duration deadline, ObjIntConsumer<Requester> call) {
+    private CompletableFuture<Fetched> request(
+            long segment, boolean isExact, Duration deadline, ObjIntConsumer<Requester> call) {
         long askedUs = Loop.nowUs();
         if (segment < 0 || !deadline.isPositive() || deadline.compareTo(MAX_DEADLINE) > 0) {
             throw new IllegalArgumentException("cannot fetch segment " + segment + " within " + deadline);

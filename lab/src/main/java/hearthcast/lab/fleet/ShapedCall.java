@@ -74,7 +74,8 @@ final class ShapedCall implements Dialer.Call, Dialer.Receiver {
             return;
         }
         downlink = session.downlink().open(this);
-        ReceivingLink shared = isCentral ? lane.originLink(address) : crossesRegions ? lane.regionLink(session.region()) : null;
+        ReceivingLink shared =
+                isCentral ? lane.originLink(address) : crossesRegions ? lane.regionLink(session.region()) : null;
         sharedLink = shared == null ? null : shared.open(downlink);
         connection = dial.apply(sharedLink == null ? downlink : sharedLink);
     }

@@ -18,7 +18,8 @@ final class ThinLines {
         for (Event event : world.scenario().events()) {
             if (event instanceof Event.ThinLine thin) {
                 int index = thin.target().index();
-                long untilUs = Math.min(thin.atUs() + thin.forUs(), world.scenario().durationUs());
+                long untilUs =
+                        Math.min(thin.atUs() + thin.forUs(), world.scenario().durationUs());
                 double bytesPerS = (double) thin.bytesPerS() / world.shrink() * homes / world.homes();
                 for (long origin : index == Event.Target.ALL ? origins : List.of(origins.get(index))) {
                     spells.add(new Spell(origin, thin.atUs(), untilUs, new ReceivingLink(timers, bytesPerS)));
