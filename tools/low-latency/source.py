@@ -97,7 +97,8 @@ class Channel:
 
     def await_part(self, track, number, place):
         with self.news:
-            self.news.wait_for(lambda: self.edge(track) >= (number, place), 3 * SEGMENT_S)
+            is_near = number <= self.edge(track)[0] + 2  # Servers hold a request only for what is about to be made.
+            self.news.wait_for(lambda: self.edge(track) >= (number, place), 3 * SEGMENT_S if is_near else 0)
             parts = self.segments[track].get(number, [])
             return parts[place].content if place < len(parts) else None
 
