@@ -583,6 +583,7 @@ public abstract class Download {
     private void onOriginEnd(Range range, Transfer.End how, long nowUs) {
         Origins.Access used = Objects.requireNonNull(range.access);
         home.origins.onHeard(used);
+        home.rebuffs.onAnswered();
         originShut = how == Transfer.End.BROKEN && !range.isLeased();
         originUnheard = originShut;
         if (how == Transfer.End.COMPLETE) {
@@ -728,6 +729,9 @@ public abstract class Download {
             originFailures++;
             originShut = false;
             originUnheard = !range.isLeased();
+            if (originUnheard && isOfCrowd()) {
+                home.rebuffs.onUnanswered(home.random(), home.nowUs());
+            }
             home.origins.onTrouble();
             home.origins.onLowestFailed();
             Origins.Access used = Objects.requireNonNull(range.access);
@@ -850,7 +854,13 @@ public abstract class Download {
         }
         return nowUs >= originRestsUntilUs
                 && !home.rebuffs.isResting(rank(nowUs), nowUs)
+                && !(home.rebuffs.isShunning(nowUs) && isOfCrowd())
                 && ranges.size() < 2 * MOST_SOURCES;
+    }
+
+    /** Whether it is a viewer's, of a channel that only relays can carry. */
+    private boolean isOfCrowd() {
+        return pool.reel.isLive() && !home.forCopy && !pool.hasFewViewers();
     }
 
     /** Returns the chunks that it has asked for. What a small share cannot send in time is left for the next origin. */

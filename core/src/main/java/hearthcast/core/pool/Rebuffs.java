@@ -18,8 +18,13 @@ final class Rebuffs {
     /** A request still gets a few tries. */
     private static final long LONGEST_REST_US = 1_000_000;
 
+    /** Each bid at a silent origin is a new connection. At this rest, a region's crowd makes 4,000 a second. */
+    private static final long LONGEST_SILENT_REST_US = 30_000_000;
+
     private final long[] sinceUs = new long[Rank.values().length];
     private final long[] untilUs = new long[sinceUs.length];
+    private long silentSinceUs;
+    private long shunnedUntilUs = Times.LONG_AGO;
 
     Rebuffs() {
         onServed(Rank.BACKGROUND);
@@ -32,6 +37,24 @@ final class Rebuffs {
             long restUs = Math.min(LONGEST_REST_US, (nowUs - sinceUs[each]) / RESTS_PER_SPELL);
             untilUs[each] = nowUs + Backoff.spread(restUs, random);
         }
+    }
+
+    /**
+     * An origin has not answered a bid. A crowd that went on dialling would keep its link too full for the roots that could serve
+     * it, so each rest is as long as the silence has been. See journal/where-time-goes.md.
+     */
+    void onUnanswered(RandomGenerator random, long nowUs) {
+        silentSinceUs = nowUs - shunnedUntilUs > LONGEST_SILENT_REST_US ? nowUs : silentSinceUs;
+        shunnedUntilUs = nowUs + Backoff.spread(Math.min(LONGEST_SILENT_REST_US, nowUs - silentSinceUs), random);
+    }
+
+    void onAnswered() {
+        shunnedUntilUs = Times.LONG_AGO;
+    }
+
+    /** Whether one of a crowd should leave origins alone. */
+    boolean isShunning(long nowUs) {
+        return nowUs < shunnedUntilUs;
     }
 
     void onServed(Rank rank) {

@@ -1,0 +1,60 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.origin.Origin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A live crowd, and an origin whose link is so full that no connection is made in time. Each bid costs that link a new one. */
+class FloodedOriginTest {
+    private static final int FIRST_VIEWER = 200;
+    private static final int VIEWERS = 40;
+
+    private final Stage stage = new Stage(SHARD_A);
+    private Origin origin;
+    private List<Home> crowd;
+    private int sequence;
+
+    @Test
+    void aCrowdLeavesItToTheRootsAndPlaysAgainAsSoonAsTheyAreServed() {
+        stage.catalog = Stage.ladder(200);
+        stage.shard(SHARD_A);
+        stage.lend(100, 2);
+        stage.transport.script = Scripted::flow;
+        origin = stage.origin(4_000_000);
+        crowd = IntStream.range(FIRST_VIEWER, FIRST_VIEWER + VIEWERS)
+                .mapToObj(stage::viewer)
+                .toList();
+        watch(4);
+        stage.transport.silentOrigins.add(Stage.ORIGIN);
+        watch(6);
+        stage.transport.transfers.clear();
+        int requests = watch(8).size();
+
+        assertThat(stage.transport.transfers.stream()
+                        .filter(bid -> bid.ticket.isCentral() && bid.ticket.holder() >= Stage.id(FIRST_VIEWER))
+                        .count())
+                .isLessThan(requests / 4);
+
+        stage.transport.silentOrigins.clear();
+        watch(2);
+        assertThat(watch(3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
+    }
+
+    private List<Ending> watch(int segments) {
+        List<Ending> endings = new ArrayList<>();
+        for (int left = segments; left > 0; left--, sequence++) {
+            origin.onPublished(SegmentKey.of(1, 0, sequence));
+            origin.onPublished(SegmentKey.of(1, 1, sequence));
+            crowd.forEach(home -> endings.add(Ending.request(home, Stage.LIVE + sequence)));
+            stage.runMs(4_000);
+        }
+        return endings;
+    }
+}
