@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A live crowd, and an origin whose link is so full that no connection is made in time. Each bid costs that link a new one. */
 class FloodedOriginTest {
@@ -45,6 +46,23 @@ class FloodedOriginTest {
         stage.transport.silentOrigins.clear();
         watch(2);
         assertThat(watch(3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a live crowd rests after a silent origin", withExceptions = AssertionError.class)
+    void viewersOfAFilmThatNoBoxHasDialItNoMoreOftenThanTheyAsk() {
+        stage.catalog = Stage.ladder(200);
+        stage.shard(SHARD_A);
+        stage.origin(4_000_000);
+        Home viewer = stage.viewer(FIRST_VIEWER);
+        stage.transport.silentOrigins.add(Stage.ORIGIN);
+        stage.runMs(2_000);
+        for (; sequence < 15; sequence++) {
+            Ending.request(viewer, SegmentKey.of(0, 0, sequence));
+            stage.runMs(4_000);
+        }
+
+        assertThat(stage.transport.transfers).hasSizeBetween(1, sequence);
     }
 
     private List<Ending> watch(int segments) {
