@@ -11,46 +11,66 @@ One machine carries about a hundredth of a region, so it cannot say:
 
 ## The table
 
-`homes-region` at `--shrink 1024`: every home, request, packet header, key and signature is real, and a top segment has 2 KB. Each column is one run, printed by `tools/drill-table`.
-Cluster machines are virtual EPYCs with 8 cores for homes and 4 for servers. Their speeds differ, and their traffic passes a tunnel that uses their own cores. Requests are all checked; leases and receipts for one box in 32.
+`homes-region` at `--shrink 1024`: every home, request, packet header, key and signature is real, and a top segment has 2 KB. Each column is one run, printed by `tools/drill-table`, without faults of servers.
+Cluster machines are virtual EPYCs with 8 cores for homes and 2 or 4 for servers. Their speeds differ, and their traffic passes a tunnel that uses their own cores. All requests are checked; leases and receipts for one box in 32, 128 or 256.
+The half and the whole have a scheduler and a machine for each shard, with the scenario's datagram limit divided among them. The 400th has 400 titles. The five cluster runs took 677 core-hours.
 
-| | A 400th, on 8 shared cores | An eighth, on 31 + 4 machines, before |
-|---|--:|--:|
-| Boxes; viewers with the crowd | 1,944; 1,528 | 97,222; 76,389 |
-| Refused / downgraded per 100,000, after 30 s | 22 / 2,159 | 173 / 9,656 |
-| Promises | Kept | Four kept; [slots unproven](#a-lease-used-after-its-end) for one lease |
-| Time from power-on to the last receipt, s (the limit is 266) | 355 | 359 |
-| A request's cost to the fleets, ms (the limit is about 0.8) | 3.8 | 5.9 |
-| **Half, 90% and the last of the machines had finished after, s** | | |
-| Boxes join | 13 | 13, 13, 13 |
-| Mass start | 15 | 12, 34, never |
-| Boxes are switched off | 0 | 0, 0, never |
-| The live crowd joins | 0 | 0, never, never |
-| Half the boxes leave | 41 | 10, never, never |
-| They come back | 26 | 0, never, never |
-| Receipts drain | 93 | 82, 93, 97 |
-| **The typical request and the slowest 1%, ms** | | |
-| A start or a seek | 606; 2,621 | 434; 2,359 |
-| A later request, until it is in hand | 1; 13 | 0; 25 |
-| An ask, until a shard's answer | 10; 209 | 22; 467 |
-| A fetch, mostly ahead: until its first bid | 0; 8,389 | 0; 6,947 |
-| ... then until its first byte | 29; 7,733 | 70; 6,423 |
-| ... then until its last | 1,704; 9,699 | 1,638; 9,437 |
-| **The cores of homes' machines; of servers', %** | | |
-| Our processes, with their system calls | 29 | 43; 13 |
-| The tunnel and the kernel's network threads | | 13; 13 |
-| Waiting for disk | 0 | 0; 0.5 |
-| Stolen by the hypervisor | 2 | 11; 12 |
-| Idle, until the next packet or timer | Others' work | 33; 62 |
+| | A 400th, on 8 shared cores | An eighth, before | An eighth, after [these](#what-a-request-costs) [fixes](short-of-cpu.md) | The whole, same build | Half, after [one more](#size-did-hide-a-fault) |
+|---|--:|--:|--:|--:|--:|
+| Machines for homes + servers | 1 | 31 + 4 | 31 + 4 | 229 + 27 | 114 + 15 |
+| Boxes | 1,944 | 97,222 | 97,222 | 777,778 | 388,889 |
+| Viewers, with the crowd | 1,528 | 76,389 | 76,389 | 611,111 | 305,556 |
+| Refused / downgraded per 100,000, after 30 s | 22 / 2,159 | 173 / 9,656 | **0.13 / 958** | 15,535 / 4,520 | 6,844 / 5,086 |
+| The live crowd's refusals, % | | 0.3 | 0 | 100 | 46 |
+| [Promises](#promises) | Kept | Slots unproven | Kept | Deadline broken | Slots reported broken |
+| Power-on to the last receipt, s (the limit is 266) | 355 | 359 | 362 | 364 | 361 |
+| A request's cost to the fleets, ms (the limit is about 0.8) | 3.8 | 5.9 | 4.0 | 4.8 | 4.8 |
+| **Half, 90% and the last of the machines had finished after, s** | | | | | |
+| Boxes join | 13 | 13, 13, 13 | 14, 16, 19 | 13, 13, never | 13, 13, 13 |
+| Mass start | 15 | 12, 34, never | 12, 16, 31 | 26, never, never | 24, never, never |
+| Boxes are switched off | 0 | 0, 0, never | 0, 0, 0 | 0, never, never | 0, 0, never |
+| The live crowd joins | 0 | 0, never, never | 0, 0, 0 | Never | 18, 94, never |
+| Half the boxes leave | 41 | 10, never, never | 0, 0, 9 | Never | Never |
+| They come back | 26 | 0, never, never | 0, 0, 0 | Never | Never |
+| Receipts drain | 93 | 82, 93, 97 | 79, 94, 100 | 97, 100, 102 | 92, 98, 99 |
+| **The typical request and the slowest 1%, ms** | | | | | |
+| A start or a seek | 606; 2,621 | 434; 2,359 | 393; 2,294 | 3,211; 3,670 | 541; 3,473 |
+| A later request, until it is in hand or refused | 1; 13 | 0; 25 | 1; 4 | 1; 3,670 | 1; 3,670 |
+| An ask, until a shard's answer | 10; 209 | 22; 467 | 15; 88 | 76; 10,486 | 40; 2,687 |
+| A played fetch, mostly ahead: until its first bid | 0; 8,389 | 0; 6,947 | 0; 7,995 | 0; 6,554 | 0; 4,719 |
+| ... then until its first byte | 29; 7,733 | 70; 6,423 | 46; 8,258 | 135; 8,389 | 113; 5,505 |
+| ... then until its last | 1,704; 9,699 | 1,638; 9,437 | 1,671; 10,486 | 1,704; 9,437 | 1,671; 6,947 |
+| **The cores of homes' machines; of servers', % while viewers watched** | | | | | |
+| Our processes, with their system calls | 29 | 43; 13 | 32; 12 | 41; 14 | 41; 12 |
+| The tunnel and the kernel's network threads | | 13; 13 | 16; 12 | 19; 22 | 16; 19 |
+| Waiting for disk | 0 | 0; 0.5 | 0; 0.5 | 0; 0.2 | 0; 0.2 |
+| Stolen by the hypervisor | 2 | 11; 12 | 7; 2 | 12; 11 | 14; 9 |
+| Idle, until the next packet or timer | Others' work | 33; 62 | 44; 73 | 28; 53 | 29; 59 |
+| Lanes waiting for a core, for each 100 of running | 50 | 10 | 30 | 49 | 43 |
 
+The simulator refuses 0 and downgrades 587 at a 32nd; larger sizes were not simulated. The second eighth had less stolen than the first, and its hosts began 1 to 10 s late, which delayed only their joining.
 A machine has finished a storm after the last five seconds in which it refused over 0.1% or downgraded over 5%. "Never" means not before the next event.
 
 **The limits.** The job runs in real time: 22 s of lead, 240 of viewing and the last deadline of 4. The rest is receipts, which wait for their grants to run out, and not for the ledger, which acknowledges the typical one in 63 ms.
 Boxes join on a timer too: they are switched on over 4 s, and each then waits up to 8.4 s. For CPU, I counted what a request cannot do without at this shrink:
 0.2 ms to check a signature and 0.07 to make it (from the profile), and 50 packets at about 10 µs for both ends' cipher and system calls (an estimate).
 
-**Why the last were last: slower machines.** All had the same work, within 0.3%. Twenty machines refused 0 to 3 and downgraded 1,470 to 1,840 throughout. Seven lost 15 to 43% of their time to the hypervisor,
+**Why the last were last: slower machines.** In the first eighth all had the same work, within 0.3%. Twenty machines refused 0 to 3 and downgraded 1,470 to 1,840 throughout. Seven lost 15 to 43% of their time to the hypervisor,
 downgraded 10,600 to 69,500, and had 98% of all refusals. They were only 40 to 66% busy: homes [gave way together](short-of-cpu.md), far beyond the excess, and four lanes could not use eight cores.
+In the second, the last machines had 31 and 39% stolen, and all 31 downgraded between 917 and 1,080. In the half and the whole, the last to settle after the start had 29 to 35% stolen, against 15% for all. After that, all waited for the origins.
+
+## Size did hide a fault
+
+The whole region refused 31% in its first ten seconds, with 2.7 million datagrams dropped at schedulers' limits over the run, and then **its entire live crowd**. Each of its two origins' machines sent 30,000 to 50,000 packets a second,
+while the origin saw a few hundred tickets at most. A bid at an origin is a new TCP connection, which a home abandons after 0.6 s and dials again. Once the way is slower than that, nothing connects, not even the roots that could serve the crowd.
+In `FloodedOriginTest` a viewer dialled five times for each request, which for this crowd is 140,000 connections a second.
+
+**A crowd's viewers now rest for as long as the silence has lasted,** up to 30 s, and dial once in six requests. Half the region with one origin has the same load on that. Its origin was flooded by the mass start too, but clear by 65 s,
+and the crowd joined, with under 0.6% of all requests refused. That run also had other new changes to the cores, and no run of the half was made without the rest.
+
+**It is not cured.** The origin took 3,000 to 4,000 tickets a second from the settled crowd, and when half the boxes left its link was flooded again, for good. Who dialled then was not recorded. By the test, roots and their children still dial
+seven times a second each, and a film's viewer five times a request. The test network makes it worse: those machines went on sending for 90 s after the last home had stopped dialling, so the tunnel must queue what a real link would drop.
+**What stands in the way** is that a home decides alone to dial, and a refusal costs the origin a connection. A bid by datagram, or passes that shards ration, would bound it. Neither was tried.
 
 ## What a request costs
 
@@ -72,7 +92,12 @@ Large segments keep ZGC: at `--shrink 4` on starved cores, the one run with Shen
 **The harness multiplied retries.** Each range that a box uploaded made, hashed and signed its whole segment again: 47% of the fleet's CPU at full size, and more with every hedge. It now makes the range alone, and each manifest once: 15%.
 The "61 ms in place of 3" of [the saturated drill](one-queue.md) compared two shrinks, too. An unshrunk top segment costs about 50 ms on a calm machine.
 
-## A lease used after its end
+## Promises
 
-One holder, on the machine with 43% stolen, read a lease's first bytes 4.7 s after its bid, before the timer that would have let go at 4.2. It proved them, so the record had a credit for a lease that nobody had held.
+**The whole: 14,829 requests ended late.** All but one were on a machine that was ready 51 s late, and so began 29 s into the run. The other was on one with 51% stolen. Touching the larger heap is the likely reason for the late starts.
+
+**The half: 8 uploads over a box's slots,** all on one lane in one second. It is not traced. `MovingUploads` tells a box's last 64 uploads apart by 32 bits, and takes a clash for an old upload that has moved all along.
+The four runs' 131 million uploads should have had one or two such clashes, so that is the likely cause. The sampled leases showed no excess.
+
+**The first eighth: a lease used after its end.** One holder, on the machine with 43% stolen, read a lease's first bytes 4.7 s after its bid, before the timer that would have let go at 4.2. It proved them, so the record had a credit for a lease that nobody had held.
 The box had kept its slot, and no upload was over any box's slots. A holder now leaves such a lease unused.
