@@ -41,6 +41,19 @@ and blamed their own lines. The simulator agreed, with 29 of 134, and refused no
 
 On real processes, at a load of 125 on 32 cores, none of 636 requests was refused or downgraded from 20 s into the fault. `status` failed, and the origin's share had moved. One run.
 
+## Sick leaders, on real processes
+
+The simulator's replicas are a model, so one scheduler of two and the leaders of control and the ledger were made sick together for 45 s, under 16 viewers and four boxes. One run each, at a load of about 100. No request was refused or downgraded.
+
+| Fault | Receipts answered | A new home played after | `set` |
+|---|--:|--:|---|
+| 25% loss each way | 74 | 10 s | Passed in 22 s |
+| Stopped for 95% of the time | 101 | 11 s | Passed in 11 s |
+| 48 kbps out | 148 | 25 s | Failed, naming the three as silent |
+| Nothing can call them, but they can call out | **0** | **Not in 45 s** | **Failed** |
+
+The last is open, and is among the README's known issues. A leader makes the calls to its followers, so they stay loyal. They might refuse a leader that they cannot call, which was not tried.
+
 ## Abandoned seeks
 
 | Option | Verdict |
