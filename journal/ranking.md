@@ -75,3 +75,45 @@ That needs no new field, and works with shards of 0.6.0. A start on the top rung
 
 A spreading channel's anchor also sent half of its joiners to itself. Ending that took a shortened `homes-match` from 9,723 to 7,125.
 Nearly all that is left there is a race: a joiner's first two rungs are promised 73 ms after its pool opens, and two in five have not yet heard what their relays hold.
+
+## Two tests that failed once everything was merged
+
+| Cause | Change |
+|---|---|
+| A spare root whose viewers all took from the first had no guests, and so ranked as idle | It ranks with the channel's audience |
+| Stripes take turns at a small origin, and the last root's rests had doubled by its turn | They double after ten tries for a 4 s segment, not three |
+| A viewer's only relay of a stripe ran out of leases during a pause of 16 s in its search | Worn grants are renewed at once, as for parts |
+
+## Where it ended
+
+Seeds from 9001 and worlds from 820000 were not tuned on, but the first three of each scenario informed two last changes. A box that leads a tree of parts gets no other stripe, which took four from 2,496 to 1,578.
+A lone viewer's copy ranks by its deadline, which gained nothing beyond the noise. "Before" is one run, of seed 1. Figures include the viewer's changes of the same day, and not its later rules for promises.
+Only the last two seeds of `six-matches`, `crowd-close` and the worlds had the changes of the table above.
+
+| | Before | After, by seed | Mark | Median start, ms | Clean viewings | Switches a minute |
+|---|--:|---|--:|--:|--:|--:|
+| `homes-evening` | 0 / 654 | 0 / 98, 0, 139 | 0 / 15 | 831 to 698 | 1 | 0.015 |
+| `homes-match` | 0 / 1,603 | 0 / 1,003, 1,051, 1,082 | 0 / 700 | 268 to 322 | 1 | 0.17 |
+| `caches-2x` | 0 / 3,371 | 0 / 1,899, 1,624, 1,377 | 1 / 3,000 | 346 to 727 | 1 | 0.16 |
+| `crowd-close` | 0 / 14,479 | 0 / 15,803 | 5 / 10,000 | 188 to 190 | 1 | 2.1 |
+| `six-matches` | 27 / 46,620 | 5 / 3,197; 5 / 11,464; 0 / 14,780; **241** / 18,942 | 5 / 4,000 | 380 to 936 | 0.984 | 0.51 |
+
+Starts are slower, probably since more are on the top rung; that was not separated. `final-low-latency` and `four-isps` were not run. A tenth of the former, with its outage, gave 0 / 6,437 and 8,294 for 6,788 and 11,512.
+
+Of 64 worlds, unfiltered, 60 were within 20 of the bound, and the worst was 326 over. On the first 29, three were over before and two after, and mean downgrades went from 18,447 to 18,780.
+One cold world, 820008, went from 19,333 downgraded to 31,167, and is not traced. Seven more with one rung and a channel went from a mean of 10,049 over the bound to 5,936. Four of them are still over 1,000, and the cold one refuses a third.
+So the tuned worlds' gain carried over only in part.
+
+**What each miss has left.**
+
+- **`homes-evening`** has a floor of 0. Two thirds are on one new title, where a viewer and the copy that was ordered for it both take from a full origin. The rest are starts.
+  Central bytes stay at 1.6%, against a rival's 0.6, since seeds and copies fill whatever the cap has spare. Rivals never seed.
+- **`homes-match`** would be under 100 without the race above. A grant would have to say what its relay holds, or the second promise wait.
+- **`crowd-close`** was not improved. Two fifths are joiners' first two segments, since a shard without viewers knows no lines. That is 6,000, so the mark needs a better recovery from the outage too.
+- **`six-matches`** takes about 2.4 times one copy of each rung, which is the whole cap, but the first copies now come first. The second largest channel has most downgrades: it has one root a stripe, the last choice of boxes, and shares a shard with the largest.
+  The 241 refusals came mostly in 20 s, while roots were late and the origin turned viewers' last tries away. Their cause is not traced. Spreading by a shard's whole load, and whole roots for small channels, were not run.
+
+## Prediction
+
+`no-prediction` started from caches that prediction had placed. Mended, it gives 0 / 7,170, 7,711 and 12,327 in `homes-bedtime`, against 5,356, 6,154 and 8,841 with prediction: a quarter fewer.
+On the first seed the rivals, which still get those caches, give 731 / 7,521 and 845 / 7,635.
