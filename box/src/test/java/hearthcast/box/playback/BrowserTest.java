@@ -57,12 +57,12 @@ class BrowserTest {
         publishLadder("-s:v:1 128x72 -s:v:2 96x54");
 
         try (Browser browser = new Browser(scratch, cluster.url("show/master.m3u8?token=t"), SHORT_BUFFER)) {
-            // To hls.js the stream is a fourth rung, whatever it carries.
+            // To hls.js the top stream is the last of five rungs, whatever it carries.
             playsThroughAShortageThenSeeks(
                     browser,
                     isShort -> cluster.isLate = _ -> isShort,
-                    state -> state.rung() == 3 && state.height() == 90,
-                    state -> state.rung() == 3 && state.height() == 54);
+                    state -> state.rung() == 4 && state.height() == 90,
+                    state -> state.rung() == 4 && state.height() == 54);
         }
     }
 
