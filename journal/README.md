@@ -30,6 +30,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Ranking: how many viewers a byte serves, and how soon](ranking.md)
 - [Searching for bad worlds](bad-worlds.md)
 - [Making an unmodified player step down](steering-players.md)
+- [Browsers in a sudden shortage](real-players.md)
 
 ## Caches
 
