@@ -80,7 +80,7 @@ class SpareEncoderTest extends ChannelStage {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"900.m3u8", "900-init.mp4"})
+    @ValueSource(strings = {"top.m3u8", "900.m3u8", "900-init.mp4"})
     void theSpareCannotBeReadForAWhile(String lacking) throws Exception {
         publish(spare, true);
         air(2);
@@ -88,9 +88,10 @@ class SpareEncoderTest extends ChannelStage {
         Path file = spare.folder.resolve(lacking);
         for (int last = moments + 12; moments < last; moments++) {
             spare.segment(moments, HIGH);
-            Files.delete(file);
+            Files.deleteIfExists(file);
             pass(SEGMENT_MS);
         }
+        spare.ladder(HIGH);
         encoding.add(spare);
 
         assertEachMomentIsRecorded();

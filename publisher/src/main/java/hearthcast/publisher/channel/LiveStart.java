@@ -278,7 +278,7 @@ final class LiveStart {
         long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
         stream = streams.get();
         Adoption adoption =
-                new Adoption(from.index, missedMs, leaps ? new Leap(calendar, from.index, missedMs, false) : null);
+                new Adoption(from.index, missedMs, calendar.millis(), leaps ? new Leap(calendar, from.index, missedMs, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
         return null;
     }

@@ -25,9 +25,9 @@ final class EncoderTime {
     }
 
     /** @param missed zero if players are to go on at the edge */
-    void adopt(long missed) {
+    void adopt(long missed, long atMs) {
         missedMs = missed;
-        madeMs = calendar.millis() - missed;
+        madeMs = atMs - missed;
     }
 
     /** Call after {@link #onListed}. */

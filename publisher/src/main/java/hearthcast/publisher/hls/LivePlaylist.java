@@ -240,7 +240,7 @@ final class LivePlaylist {
         int restarts = Integer.parseInt(from.index().notes().getOrDefault(RESTARTS_NOTE + path(), "0"));
         title.seams.adopt(path(), restarts, window.discontinuities());
         leap = past.next() < 0 ? null : from.leap();
-        time.adopt(from.missedMs());
+        time.adopt(from.missedMs(), from.atMs());
         Placed newest = window.newest();
         edgeNote = from.index().notes().get(EDGE_NOTE + path());
         if (edgeNote != null) {
