@@ -78,6 +78,7 @@ An independent tester then broke that on real processes. The index was dated whe
 | Its source was slow, and it died behind | 16 s |
 
 Reading found two more, which `SpareEncoderTest` showed. A standby measured the missed time once, and so lost all the time in which it could not read its own source. And it took ten minutes at most, even of an `EVENT` playlist.
+The first fix passed that test and still lost 28 s on real processes, since a playlist is adopted only once its top can be read. So an `Adoption` has its time.
 
 | When a segment was made | Why not, or why |
 |---|---|

@@ -52,3 +52,43 @@ the stored fixtures; the new test runner. Test methods were compared one by one,
 **Since then,** the deleted case has a stricter copy that holds ([reserving egress](reserving-egress.md#every-reply-on-a-homes-port)), `ClonesTest` draws as it did, `CloneStory` ages starts, and `revoke` waits for a removed scheduler.
 Both `HandoverTest` methods demand every segment of both encoders, under a slow calendar, and a rerun that dies and a recording of 0.6.0 have tests again ([pages](pages.md#a-rerun)).
 The arguments on an unknown origin, seven days, three blank disks, a message like ciphertext and late growth were narrowed. No second reader has seen those changes.
+
+## A further reading
+
+Another model that wrote none of them read the changes from 45c9a5f7 to ac6258b8. Nobody has read its own.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `FollowingPlayer` | **Was weaker; tightened** | Its retry also hid a gateway that hangs once for 7 s. It now retries only if its own process was held up during the request. |
+| `RerunTest`, a rerun that is killed | **Was weaker; tightened** | It swallowed any other exception. |
+| The nonsense phase of `cut_control_enrols_past_cap` | Weaker than its draft, and right; tightened | Promise 5 left out packets without data in 0.6.0 too. The phase would have passed with no load and no answers, and now demands both. |
+| `RandomTrialTest.anOriginThatExceedsItsCapIsCaught` | **Another fault than it said** | The simulator's origins now have leases, which cancel the planted tenth: the test passes without it. What is left is an origin that ignores reservations, and the test says so. `AuditTest` holds the limit to a byte. |
+| `HandoverTest` | Stricter | Whole recordings are compared, and a rerun that fails must say so. |
+| `SlowRerunTest`, `PathwaysTest`, `PlacementUnderCapTest`, `PublishedPartsTest` | As strict or stricter | The same stories and checks, with an error, a notice or a true poll of 0.6.0 added. |
+| `AutoStreamTest` | As strict | The same assertions. The file that is held back is now always there. |
+| `AgeingTest` | As strict | Both bounds moved with the rule. The README's four blind starts gained a test. |
+| `CloneStory`, over months | Half exact | Its model takes the ledger's word for what has expired. So it shows double pay, and only `AgeingTest` shows early loss. |
+| `starved_box_answers_late` | A harder trigger | The README's line was narrowed with it. No case guards the milder one. |
+
+| Argument | Verdict | Why |
+|---|---|---|
+| Nine starts; a liar's alarm; a message of a segment's size; late growth; an unlisted origin | Hold | By reading only. In each, two histories give the same answers, or memory must be bounded. |
+| Three folders as `init` made them | Holds | After credit, three such replicas waited and refused `recover`, on real processes. |
+| Segments that only lost disks had | Holds; **can be narrowed** | Boxes may still have them, and a spare encoder the same moments. Neither is asked. |
+| A publisher that cannot read the index | **Holds only for lost disks** | If the origins are only away, the past exists when they return. Joining the two programmes is a fix left to try. |
+
+## On real processes
+
+One run each, on a busy machine, with scripted encoders whose segments name their moments.
+
+| Design | Faults | Result |
+|---|---|---|
+| Recordings | Events of 600 segments in HLS and DASH, through three takeovers each, with emptied and absent origins and HLS publishers' calendars up to 4,000 s apart; an encoder that dies before origins restart | Every moment, and at most one twice at a seam |
+| | A first HLS publisher that takes its last segments late, in three ways; a standby that cannot read its source for 30 s | **16 to 28 s left out.** [Fixed](pages.md#taken-is-not-made). DASH held in the two that were tried. |
+| | A standby on a spare after 15 minutes, with that fix | Every moment; in HLS two twice |
+| Credit | Blank and empty folders beside a good one that is late or has one peer, with `recover`, while a box is killed every 17 s | No total fell. The script then failed before its count of receipts. |
+| | Four restores of three backups out of order, a box that replays paid receipts six times, a wiped replica, and control restored to before a rotation | Each of five periods paid exactly what was earned |
+| The cap | Three origins under a full cap: pauses, old disks, one-way cuts, lost acknowledgements, a lower cap while one is paused | At most 92% in any second of a capture |
+| Health | The origins' packets of over 1,400 bytes are lost | Named in 24 s with homes on four networks. **With one, nothing played for 112 s and `status` passed:** the origins were not idle and counted no shortage. A known issue. |
+
+**Not tried:** old disks at origins under a live event, ladders, real players, restores of titles and settings, and false alarms.
