@@ -709,7 +709,12 @@ public final class LiveChannel {
                 : null;
         // A short window's players are better off at the edge.
         long missedMs = LiveStream.hasLongPast(index, 2 * RETURN_MS) ? ageMs : 0;
-        stream.adopt(destination, watched, new Adoption(index, missedMs, env.calendar().millis(), leap), newest, nowMs);
+        stream.adopt(
+                destination,
+                watched,
+                new Adoption(index, missedMs, env.calendar().millis(), leap),
+                newest,
+                nowMs);
         adopted = true;
         return true;
     }

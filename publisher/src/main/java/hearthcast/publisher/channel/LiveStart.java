@@ -277,8 +277,11 @@ final class LiveStart {
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
         long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
         stream = streams.get();
-        Adoption adoption =
-                new Adoption(from.index, missedMs, calendar.millis(), leaps ? new Leap(calendar, from.index, missedMs, false) : null);
+        Adoption adoption = new Adoption(
+                from.index,
+                missedMs,
+                calendar.millis(),
+                leaps ? new Leap(calendar, from.index, missedMs, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
         return null;
     }

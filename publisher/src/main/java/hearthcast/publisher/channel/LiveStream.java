@@ -385,7 +385,8 @@ public final class LiveStream {
         TitleIndex own = Objects.requireNonNull(offeredIndex);
         long ageMs = IndexAge.missedMs(
                 own, destination.store().clocks(listing().title().id()), env.calendar());
-        Adoption from = new Adoption(own, 0, env.calendar().millis(), new Leap(env.calendar(), own, ageMs, isWindowLost));
+        Adoption from =
+                new Adoption(own, 0, env.calendar().millis(), new Leap(env.calendar(), own, ageMs, isWindowLost));
         fresh.adopt(destination, listing().title(), from, Map.of(), nowMs);
         return fresh;
     }

@@ -12,4 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param leap if players may have had later indexes
  */
 public record Adoption(
-        TitleIndex index, long missedMs, long atMs, @Nullable Leap leap) {}
+        TitleIndex index,
+        long missedMs,
+        long atMs,
+        @Nullable Leap leap) {}
