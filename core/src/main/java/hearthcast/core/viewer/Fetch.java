@@ -38,6 +38,9 @@ final class Fetch extends Download {
 
     private static final long GIVES_WAY_US = 15_000_000;
 
+    /** A segment is next to be promised for this share of its length. */
+    private static final double NEXT_SHARE = 0.75;
+
     /** One that was turned away this often is held up by a shortage, and not by chance. */
     private static final int HINDERED = 3;
 
@@ -101,7 +104,12 @@ final class Fetch extends Download {
 
     int stuck;
 
+    /** How long before it is due it has to be promised or given up, or 0 if it never is. */
+    long noticeUs;
+
     final long begunUs;
+
+    private double countedBytes;
 
     private long asideUntilUs;
 
@@ -145,6 +153,13 @@ final class Fetch extends Download {
         // A segment that turns out larger takes longer from an idle fleet too.
         double easyUs = Math.min(planned * Math.max(1, bytes() / assumedBytes), 0.9) * timeUs;
         return isDone() ? ((double) (home.nowUs() - promisedUs) - easyUs) / (timeUs - easyUs) : 1;
+    }
+
+    /** The bytes that have come since this was last called. */
+    double takeNewBytes() {
+        double more = Math.max(0, heldBytes() - countedBytes);
+        countedBytes += more;
+        return more;
     }
 
     void dueAt(long atUs) {
@@ -221,11 +236,18 @@ final class Fetch extends Download {
         return lowered || leftUs < 3 * URGENT_US ? Rank.SOON : Rank.AHEAD;
     }
 
-    /** What must come is as pressed as the time that its own line leaves it. */
+    /**
+     * What must come is as pressed as the time that its own line leaves it. What is promised next is due now, and so goes before
+     * other homes' reading ahead. In a lasting shortage it does not, since that reading is all that a promise can still displace.
+     */
     @Override
     protected long leadUs() {
         if (must) {
             return (long) (1e6 * home.line.seconds(missingBytes()));
+        }
+        long untilPromiseUs = dueUs - noticeUs - home.nowUs();
+        if (noticeUs > 0 && !requested && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs() && steering.mostlyWins()) {
+            return dueUs - home.nowUs();
         }
         return requested && !isWellBegun() ? -GIVES_WAY_US : 0;
     }
