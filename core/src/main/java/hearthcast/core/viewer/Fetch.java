@@ -20,7 +20,7 @@ final class Fetch extends Download {
     private static final double LONGEST_RANGE_S = 2.5;
 
     /** A promised upper rung takes more boxes at once, which leaves it time to recover from full ones. */
-    static final double PROMISED_SPAN_SHARE = 0.25;
+    private static final double PROMISED_SPAN_SHARE = 0.25;
 
     /** It asks for more boxes as soon as it has found them all full for this long, until so many hold it. */
     private static final long ALL_FULL_US = 50_000;
@@ -143,8 +143,8 @@ final class Fetch extends Download {
         }
     }
 
-    /** How much longer than planned its promise has taken, for each byte that has come. */
-    double delayUsPerByte() {
+    /** The share of a promise's spare time that has gone: 0 or less if it kept to its plan, and 1 if it failed. */
+    double lateness() {
         if (promisedUs == Times.NEVER) {
             return 0;
         }
@@ -152,7 +152,7 @@ final class Fetch extends Download {
         double planned = Math.max(1e6 * home.line.seconds(promisedBytes) / timeUs, PROMISED_SPAN_SHARE);
         // A segment that turns out larger takes longer from an idle fleet too.
         double easyUs = Math.min(planned * Math.max(1, bytes() / assumedBytes), 0.9) * timeUs;
-        return Math.max(0, (double) (home.nowUs() - promisedUs) - easyUs) / Math.max(heldBytes(), bytes() / 8);
+        return isDone() ? ((double) (home.nowUs() - promisedUs) - easyUs) / (timeUs - easyUs) : 1;
     }
 
     /** The bytes that have come since this was last called. */
@@ -246,7 +246,7 @@ final class Fetch extends Download {
             return (long) (1e6 * home.line.seconds(missingBytes()));
         }
         long untilPromiseUs = dueUs - noticeUs - home.nowUs();
-        if (noticeUs > 0 && !requested && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs() && steering.forecast.mostlyWins()) {
+        if (noticeUs > 0 && !requested && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs() && steering.mostlyWins()) {
             return dueUs - home.nowUs();
         }
         return requested && !isWellBegun() ? -GIVES_WAY_US : 0;
@@ -375,7 +375,7 @@ final class Fetch extends Download {
         stuck += pool.isConnecting() ? 0 : 1;
         // A live segment that no relay has yet is no reason to look for more of them.
         boolean matters = !pool.reel.isLive() || holders() > 0 || (must && isUrgent(nowUs));
-        boolean presses = must || (requested && steering.forecast.mostlyWins());
+        boolean presses = must || (requested && steering.mostlyWins());
         boolean allFull = presses && rung > 0 && busy >= 2 && holders() < MANY_HOLDERS && waitedUs > ALL_FULL_US;
         boolean starved = leftUs < 2 * URGENT_US && waitedUs > Math.max(200_000, leftUs / (must ? 8 : 3));
         boolean unheld = !pool.reel.isLive() && holders() == 0 && !pool.isGrowing() && waitedUs > UNHELD_US;
@@ -387,6 +387,7 @@ final class Fetch extends Download {
     @Override
     protected void onTried(boolean wasBusy) {
         busy += wasBusy ? 1 : 0;
+        steering.onTried(wasBusy);
     }
 
     /** A rung may be published long after the ladder's first, so it also goes by when relays got the last on its own. */

@@ -382,7 +382,7 @@ final class SegmentRequest {
     private boolean mayYetBegin(Fetch upper, long leftUs) {
         return requester != null
                 && (!upper.isLeased() || holds(0))
-                && steering.forecast.mostlyWins()
+                && steering.mostlyWins()
                 && !upper.wasTurnedBack()
                 && upper.holders() > 0
                 && !upper.isWellBegun()
