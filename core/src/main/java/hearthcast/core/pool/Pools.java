@@ -146,7 +146,12 @@ public final class Pools {
 
     /** Whether several boxes have lately fallen silent together, so that others may have gone unnoticed. */
     public boolean isShaken() {
-        return nowUs() - doubtedUs <= SHAKEN_US;
+        return wasShakenWithin(SHAKEN_US);
+    }
+
+    /** Whether they did within this time. */
+    public boolean wasShakenWithin(long timeUs) {
+        return nowUs() - doubtedUs <= timeUs;
     }
 
     /** Whether the region's boxes still lack much of what viewers ask for, and are being filled from the origin. */

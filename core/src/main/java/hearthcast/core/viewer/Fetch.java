@@ -237,8 +237,8 @@ final class Fetch extends Download {
     }
 
     /**
-     * What must come is as pressed as the time that its own line leaves it. What is promised next is due now, and so goes before
-     * other homes' reading ahead. In a lasting shortage it does not, since that reading is all that a promise can still displace.
+     * What must come is as pressed as the time that its own line leaves it. While a loss of boxes is ridden out, what is promised
+     * next is due now, and so goes before other homes' reading ahead.
      */
     @Override
     protected long leadUs() {
@@ -246,7 +246,7 @@ final class Fetch extends Download {
             return (long) (1e6 * home.line.seconds(missingBytes()));
         }
         long untilPromiseUs = dueUs - noticeUs - home.nowUs();
-        if (noticeUs > 0 && !requested && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs() && steering.mostlyWins()) {
+        if (noticeUs > 0 && !requested && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs() && steering.isRidingOut()) {
             return dueUs - home.nowUs();
         }
         return requested && !isWellBegun() ? -GIVES_WAY_US : 0;
