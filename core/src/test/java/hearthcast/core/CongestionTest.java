@@ -16,6 +16,7 @@ import hearthcast.core.scheduler.ShardCounter;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +87,20 @@ class CongestionTest {
         transfers.clear();
         playNarrowly();
         assertThat(transfers).allMatch(transfer -> track(transfer) == LOWEST);
+    }
+
+    @Test
+    void aTryThatFindsEveryBoxFullForAWhileStillGetsTheTopRung() {
+        play();
+        stage.transport.script = transfer -> {
+            if (track(transfer) == TOP) {
+                transfer.finish(Transfer.End.TURNED_AWAY);
+            } else {
+                transfer.flow();
+            }
+        };
+        stage.after(1_500_000, () -> stage.transport.script = Scripted::flow);
+        assertThat(request()).isEqualTo(TOP);
     }
 
     @Test

@@ -15,7 +15,8 @@ import hearthcast.protocol.Times;
  * </ol>
  *
  * <p>Every step, down or up, is a matter of chance. Homes that all see the same load would otherwise swing together between an
- * idle fleet and refusals. The values come from the runs in journal/top-rung.md.
+ * idle fleet and refusals. The values come from the runs in journal/top-rung.md, and a forecast
+ * that lost to it is in journal/forecast.md.
  */
 final class RungCeiling {
     /** Between these latenesses the chance of a step down grows from none to certain. */
