@@ -20,6 +20,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Rungs, hedges and shortage
 
 - [Playing the top rung whenever there is supply](top-rung.md)
+- [Which rung to promise, and who crosses a full link](forecast.md)
 - [Choosing the rung late, for players that we do not control](late-choice.md)
 - [Shortage: who gets which rung](shortage.md)
 - [Hedging: when to ask for a second source](hedging.md)
