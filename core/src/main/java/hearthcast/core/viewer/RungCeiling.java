@@ -20,9 +20,9 @@ import hearthcast.protocol.Times;
  */
 final class RungCeiling {
     /** Between these latenesses the chance of a step down grows from none to certain. */
-    private static final double LATE = 0.38;
+    private static final double LATE = 0.3;
 
-    private static final double TOO_LATE = 0.7;
+    private static final double TOO_LATE = 0.75;
 
     /** Shares of a rung's rate that lie below it by one rung of a usual ladder, and by two. */
     private static final double ONE_DOWN = 0.7;
