@@ -57,9 +57,33 @@ For want of CPU, only warm worlds with a ladder and under 9,000 requests were ru
 That was not traced. My guess is that slow boxes make every fetch a little late, and B adds those delays up.
 
 **What is kept is less than A.** Debt and lift spend the reserve that a promise draws on: reading ahead that it can displace. In a lasting shortage somebody must be lowered anyway, so they only cut transfers off
-(`load-90` wasted 4.2% for 3.0), and a second loss of boxes then refuses (730075). So they apply only within a minute of a sudden loss, to a home that has lost few tries. The ceiling's step moved half as far.
+(`load-90` wasted 4.2% for 3.0), and a second loss of boxes then refuses (730075). So they apply only within a minute of a sudden loss, to a home that has lost few tries.
 
-KEPT
+| With the ceiling's step moved half as far as in A | Before | Kept |
+|---|--:|--:|
+| World 730075, two seeds, refused | 0 | 0 |
+| Seven bad worlds of players that cannot read ahead, tuned on: mean above the bound | 1,985 | 1,313; two got worse |
+| 54 further new worlds of `hls` players, from 881001: over 20; mean above the bound | 2; 9 | 3; 11 |
+| Their mean downgraded | 18,351 | 17,811 |
+
+**That later step then went too.** On seeds 9101 to 9103 `load-70-blind` gave 2.7 / 693 with it, and 0 / 1,030 without. Both refusals had 96% in hand on a line of 8 Mbps, with no box full, so they may be chance.
+But refusals come first. The worlds were not run again.
+
+## Result
+
+Means of seeds 9101 to 9103.
+
+| Scenario | Before, on other seeds | Now | Mark | First segment, p50 and p99 in ms | Clean viewings | Switches a minute |
+|---|--:|--:|--:|--:|--:|--:|
+| `town-final` | 0 / 12 | 0 / 4 | 0 / 10 | 534; 1,960 | 1 | 0.00 |
+| `opening-night` | 0 / 502 | 0 / 93 | 0 / 100 | 582; 1,248 | 1 | 0.03 |
+| `dear-rung` | 20 refused | 0 refused | 20 | 2,245; 3,021 | 1 | 0 |
+| `homes-outage` | 0 / 1,423 | **0 / 417** | 0 / 250 | 726; 1,823 | 1 | 0.07 |
+| `town-blackout` | 0.8 / 9,134 | **0 / 3,937** | 0 / 3,500 | 590; 2,509 | 1 | 0.81 |
+| `load-70-blind` | 0 / 1,981 | **0 / 1,030** | 1 / 1,000 | 984; 2,513 | 1 | 0.15 |
+| `double-storm`, at a twelfth | 8 / 11,543, at a smaller size | **8 / 9,490** | 2 / 8,500 | 685; 3,164 | 0.997 | 1.05 |
+
+These include the [origins' new ranking](ranking.md). `double-storm` was not traced, nor run whole, and no drill was run.
 
 ## What failed
 
@@ -75,6 +99,7 @@ KEPT
 
 ## What is left
 
+- **`load-70-blind`.** Its floor is the 39 of starts. A later step would meet the mark. Racing the last chunk on a full line might make that safe, and was not tried.
 - **`homes-outage`.** About 230 are the first two segments of starts in the outage, which are promised before any box is known. The rest come in its last seconds. The survivors and the cap have three quarters of
   demand for 35 s, which uses about 9 of the 16 s that are read ahead beyond a promise. Rare titles have less.
 - **`town-blackout`.** The floor of 2,600 is for 40 s, and returning boxes lend only 4.2 s later, which makes it 2,900. In the steady part 21% of the shore is lowered, against a floor of 20%. The rest is the onset.

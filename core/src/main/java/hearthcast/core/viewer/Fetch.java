@@ -246,7 +246,10 @@ final class Fetch extends Download {
             return (long) (1e6 * home.line.seconds(missingBytes()));
         }
         long untilPromiseUs = dueUs - noticeUs - home.nowUs();
-        if (noticeUs > 0 && !requested && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs() && steering.isRidingOut()) {
+        if (noticeUs > 0
+                && !requested
+                && untilPromiseUs < NEXT_SHARE * (double) pool.reel.periodUs()
+                && steering.isRidingOut()) {
             return dueUs - home.nowUs();
         }
         return requested && !isWellBegun() ? -GIVES_WAY_US : 0;

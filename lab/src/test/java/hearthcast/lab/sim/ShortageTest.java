@@ -18,16 +18,17 @@ class ShortageTest {
     @Test
     void aFullLinkCarriesWholeSegmentsForAsManyAsItCan() {
         Score score = simulate(
-                edited(
-                        "cap_mbps = 40",
-                        "cap_mbps = 10",
-                        "[4000, 1000]",
-                        "[4000, 800]",
-                        "boxes = 100",
-                        "boxes = 200",
-                        "[network]",
-                        "[network]\ncross_region_mbps = 150"),
-                "at_s = 4;kind = 'boxes_offline';region = 'east';share = 1;over_s = 1").score();
+                        edited(
+                                "cap_mbps = 40",
+                                "cap_mbps = 10",
+                                "[4000, 1000]",
+                                "[4000, 800]",
+                                "boxes = 100",
+                                "boxes = 200",
+                                "[network]",
+                                "[network]\ncross_region_mbps = 150"),
+                        "at_s = 4;kind = 'boxes_offline';region = 'east';share = 1;over_s = 1")
+                .score();
 
         assertThat(score.refused(10, 40)).isZero();
         assertThat(score.downgraded(10, 40)).isLessThan(score.requests(10, 40) * 45 / 100);
@@ -49,7 +50,9 @@ class ShortageTest {
     @Test
     void aPromiseThatIsStillOpenLowersTheNext() {
         Report report = simulate(
-                steered(50, "").replace("deadline_ms = 4000", "deadline_ms = 8000").replace("[4000, 1000]", "[4000, 400]"),
+                steered(50, "")
+                        .replace("deadline_ms = 4000", "deadline_ms = 8000")
+                        .replace("[4000, 1000]", "[4000, 400]"),
                 "at_s = 20;kind = 'boxes_slow';region = 'east';share = 1;uplink_share = 0.03;for_s = 30");
 
         assertThat(report.score().refused(20, 50)).isLessThan(60 * 5 / 2);
