@@ -1,7 +1,7 @@
 package hearthcast.core.viewer;
 
-/** What a home has lately got while it wanted more. All homes' intakes add up to no more than the fleet can send. */
-final class Intake {
+/** What a home has lately got while it wanted more. All homes' inflows add up to no more than the fleet can send. */
+final class Inflow {
     /** It is a mean over about so much waiting. */
     private static final double WINDOW_US = 8_000_000;
 
