@@ -81,6 +81,8 @@ class MonitoringTest {
                             .path("viewing")
                             .findValuesAsString("kind"))
                     .containsExactly("all", "region", "isp", "release", "title");
+            Set<String> ofEveryViewer = matches("(hearthcast_viewing_(?!start_|behind_)\\w+)", viewingGauges());
+            demo.await("the metrics " + ofEveryViewer, () -> scrapedNames().containsAll(ofEveryViewer));
             tab.evaluate("frames[0].document.querySelector('#demo').click()");
             tab.awaitText("#arrivals", "peer");
 
@@ -216,7 +218,15 @@ class MonitoringTest {
                         .equals("true"));
     }
 
-    /** A figure that no home has reported lately is absent. */
+    private static Set<String> scrapedNames() throws Exception {
+        StringBuilder all = new StringBuilder();
+        for (String url : demo.info().metrics()) {
+            all.append(demo.text(url));
+        }
+        return matches("(?m)^(hearthcast_\\w+)", all.toString());
+    }
+
+    /** A figure that no home has reported lately is absent, so the first test looks for these while a player runs. */
     private static String viewingGauges() {
         return Stream.of(ViewFigure.values())
                 .map(figure -> "hearthcast_viewing_" + figure.label() + "\n")

@@ -40,10 +40,14 @@ final class ControlHistory {
         WRONG_AND_BLIND
     }
 
+    /** How many kinds of command are drawn. A new kind changes every seed's history, so a pinned seed states its number. */
+    static final int KINDS = 22;
+
     final LastCommands all = new LastCommands();
     final List<Long> homes = new ArrayList<>();
     private final Random random;
     private final Calendar calendar;
+    private final int kinds;
     private final List<Image> backups = new ArrayList<>();
     private final List<View> away = new ArrayList<>();
     private final List<Title> uploads = new ArrayList<>();
@@ -53,6 +57,11 @@ final class ControlHistory {
     private int firstFreeTitle;
 
     ControlHistory(long seed, Calendar calendar) {
+        this(seed, calendar, KINDS);
+    }
+
+    ControlHistory(long seed, Calendar calendar, int kinds) {
+        this.kinds = kinds;
         random = new Random(seed);
         this.calendar = calendar;
         commit(new Command.Found(SPEC, new Key(0, 0), "token"));
@@ -169,7 +178,7 @@ final class ControlHistory {
 
     void command() {
         String name = pick(NAMES);
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(kinds)) {
             case 0, 1, 2 -> publish(begin(name));
             case 3 -> uploads.add(begin(name));
             case 4 -> {

@@ -27,22 +27,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreOrderTest {
     private static final int STEPS = 60;
 
-    @Property(seed = "1", tries = 30, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "1", tries = 33, shrinking = ShrinkingMode.OFF)
     void theLastCommandOnEachThingIsInForceOnceEveryCopyIsMerged(@ForAll long seed) {
         assertLastCommandsStand(seed, Calendar.RIGHT);
     }
 
-    @Property(seed = "2", tries = 30, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "2", tries = 33, shrinking = ShrinkingMode.OFF)
     void alsoIfTheCalendarLeapsBothWays(@ForAll long seed) {
         assertLastCommandsStand(seed, Calendar.WRONG);
     }
 
-    @Property(seed = "3", tries = 30, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "3", tries = 33, shrinking = ShrinkingMode.OFF)
     void anyOrderOfMergesGivesTheSameDirectoryWhateverTheCalendar(@ForAll long seed, @ForAll Calendar calendar) {
-        assertOrdersAgree(seed, calendar, seed);
+        assertOrdersAgree(seed, calendar, ControlHistory.KINDS, seed);
     }
 
-    @Property(seed = "4", tries = 30, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "4", tries = 33, shrinking = ShrinkingMode.OFF)
     void noLateServerOverrulesARunningControlThoughItsCalendarWasAhead(@ForAll long seed) {
         ControlHistory history = new ControlHistory(seed, Calendar.WRONG_AND_BLIND);
         history.live(STEPS);
@@ -58,7 +58,7 @@ class RestoreOrderTest {
     @ParameterizedTest
     @ValueSource(longs = {207, 467})
     void alsoWhereATheftCoversAKeyThatAnotherLineStillAccepts(long seed) {
-        assertOrdersAgree(seed, Calendar.WRONG_AND_BLIND, 0);
+        assertOrdersAgree(seed, Calendar.WRONG_AND_BLIND, 20, 0);
     }
 
     /** It fails for a new setting, until that has its line in {@link Setting#ALL}. */
@@ -92,9 +92,9 @@ class RestoreOrderTest {
                         .root());
     }
 
-    private static void assertOrdersAgree(long seed, Calendar calendar, long orders) {
-        ControlHistory one = new ControlHistory(seed, calendar);
-        ControlHistory other = new ControlHistory(seed, calendar);
+    private static void assertOrdersAgree(long seed, Calendar calendar, int kinds, long orders) {
+        ControlHistory one = new ControlHistory(seed, calendar, kinds);
+        ControlHistory other = new ControlHistory(seed, calendar, kinds);
         one.live(STEPS);
         other.live(STEPS);
         // A running control knows that it is the latest. Once it too is only a copy, a blind restore goes by the
