@@ -11,6 +11,7 @@ import java.net.URI;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a player of low-latency DASH gets. */
 class LowLatencyDashTest extends PartedStage {
@@ -65,6 +66,18 @@ class LowLatencyDashTest extends PartedStage {
         try (InputStream growing = begin("b ")) {
             part(3, 1, HIGH, Role.BROKEN, "");
             list(3);
+            assertThatIOException().isThrownBy(growing::readAllBytes);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the answer ends with the last part", withExceptions = AssertionError.class)
+    void norIsOneWhosePartsAllCameIfItsNameThenGetsOtherBytes() throws Exception {
+        try (InputStream growing = begin("b ")) {
+            part(3, 1, HIGH);
+            part(3, 2, HIGH);
+            var _ = growing.readNBytes("900 3".length());
+            list(3, 2, 2);
             assertThatIOException().isThrownBy(growing::readAllBytes);
         }
     }
