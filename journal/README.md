@@ -182,5 +182,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Sightings beside an origin's hung disk (K45, K67, K115)](live-sightings.md)
 - [Where the manual's pages disagreed](pages-that-disagreed.md)
 - [Second reading of 0.7.0: changed tests, and what cannot be fixed](second-reading-0.7.0.md)
+- [A trial of the upgrade from 0.6.0, of parts, tokens and viewing figures](upgrade-and-parts-trial.md)
 
 [`bugs/`](bugs) has a note for each bug that was fixed, [`leads/`](leads) has suspicions, and [`0.2.0/`](0.2.0) has that release's figures.
