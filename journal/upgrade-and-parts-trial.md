@@ -8,7 +8,7 @@ Real processes of "Expect thin channels to keep the top rung under a small cap",
 | The same, with a cap of 8 Mbps that one more home filled | 7.3 Mbps at most in 5 s, with IP headers. The other homes were refused none of 2,006. |
 | Stamped parts, as files, ranges, a folder and DASH: restarts, takeovers by a twin, a paused publisher, restarted origins, a next programme | In 12,142 answers no byte that a source had not made, and no HLS name with two contents. A home of 0.6.0 played on. The run with three channels was short of CPU and refused much; the one with two refused nothing. |
 | A source whose whole segment differs from its parts | **A DASH segment's name gave two contents, 4 times of 4.** In HLS the part and the segment differ, under their own names. |
-| Tokens, through a change of account, a rotation and a wiped box | The ids were right. Neither run reached the second payout, so **no sum was checked**. |
+| Tokens, through a change of account and a first token, both with receipts unsent, and a rotation | Each of five ids was paid 98.7% of what it uploaded for viewers, to its own account. After a wiped box and restores the ids were right, but **that second payout was not reached**. |
 | Pauses, seeks, zapping, a low-latency channel and its end, a cap of 0.5 Mbps, one slow line; 12 homes | No alarm |
 | A home, an ISP and a title, drawn at random | `explain --homes` put the home first, and `status` named the title. The ISP's lines had 70% of the bit rate, and showed nothing within 45 s; whether their buffers had run dry was not recorded. |
 
