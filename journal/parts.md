@@ -113,6 +113,9 @@ The two changes were not measured apart. Their figures are in [the manual](../do
 **DASH** had shorter runs. In homes that had played before, dash.js was 2.96 s behind and Shaka Player 3.08 s, at a load of 105. In homes that had just booted, four runs at loads of 85 to 260, dash.js began at 4.4 to 5.4 s and Shaka Player at 3.2 to 5.3 s.
 A first MPD cannot wait for the parts as a first playlist does: Shaka Player seems to put its next reload off by as long as the last one took. Both went on through a takeover.
 
+**DASH's parts are off by default.** The freeze below was not seen with whole segments, and an independent tester got two contents under one URI, four times of four, from a source whose whole segment differed from its chunks.
+Ending a chunked answer only once the index confirms it would close the second, but holds each segment's end for the index, and was not tried with players. `--dash-parts` turns them on.
+
 **Left.**
 
 - An encoder's restart stops DASH players for 1 to 11 s. In four of six runs a dash.js then went on fetching and showed nothing. It stood at its period's last picture, before a hole of 0.45 s, with all that followed in its buffer.

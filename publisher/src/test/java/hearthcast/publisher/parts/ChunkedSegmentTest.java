@@ -70,6 +70,11 @@ class ChunkedSegmentTest {
     }
 
     @Test
+    void anMpdHasNoPartsUnlessTheyAreAskedFor() {
+        assertThat(source(new PackageFiles(Input.of(folder.resolve("v.mpd")), true))).isNull();
+    }
+
+    @Test
     void anAnswerThatEndsEarlyHasNoLastPart() {
         cdn.script = _ -> Cdn.chunked(chunks(0, 3, 500));
 
@@ -145,12 +150,12 @@ class ChunkedSegmentTest {
     }
 
     private PackageFiles local() {
-        return new PackageFiles(Input.of(folder.resolve("v.mpd")), true);
+        return new PackageFiles(new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access(), Input.Flag.DASH_PARTS), true);
     }
 
     private PartSource fetched() {
         return source(new PackageFiles(
-                new Input(List.of(cdn.url("/v.mpd").toString()), cdn.access(), Input.Flag.PUBLIC_URLS), true));
+                new Input(List.of(cdn.url("/v.mpd").toString()), cdn.access(), Input.Flag.PUBLIC_URLS, Input.Flag.DASH_PARTS), true));
     }
 
     private static PartSource source(PackageFiles files) {
