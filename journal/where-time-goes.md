@@ -96,8 +96,9 @@ The "61 ms in place of 3" of [the saturated drill](one-queue.md) compared two sh
 
 **The whole: 14,829 requests ended late.** All but one were on a machine that was ready 51 s late, and so began 29 s into the run. The other was on one with 51% stolen. Touching the larger heap is the likely reason for the late starts.
 
-**The half: 8 uploads over a box's slots,** all on one lane in one second. It is not traced. `MovingUploads` tells a box's last 64 uploads apart by 32 bits, and takes a clash for an old upload that has moved all along.
+**The half: 8 uploads over a box's slots,** all on one lane in one second. It is not traced. `MovingUploads` told a box's last 64 uploads apart by 32 bits, and took a clash for an old upload that has moved all along.
 The four runs' 131 million uploads should have had one or two such clashes, so that is the likely cause. The sampled leases showed no excess.
+It now tells them apart by the whole name in a holder's first packet. The half was not run again, so that promise stays unproven at this size.
 
 **The first eighth: a lease used after its end.** One holder, on the machine with 43% stolen, read a lease's first bytes 4.7 s after its bid, before the timer that would have let go at 4.2. It proved them, so the record had a credit for a lease that nobody had held.
 The box had kept its slot, and no upload was over any box's slots. A holder now leaves such a lease unused.

@@ -216,7 +216,7 @@ final class HomeSession implements Node {
         boolean isPacket = PeerPath.isPacket(datagram, length);
         if (isPacket && moving != null && Packet.kindOf(datagram).isFromHolder()) {
             transferInHand = Packet.transferOf(datagram);
-            moving.onHolderHeard(transferInHand);
+            moving.onHolderHeard(transferInHand, Packet.wholeTransferOf(datagram));
         }
         if (isJoining && !isPacket && isAck(datagram, length)) {
             isJoining = false;

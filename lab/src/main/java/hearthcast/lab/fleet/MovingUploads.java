@@ -19,6 +19,7 @@ final class MovingUploads {
     private long latestFirstMove;
 
     private static final class Upload {
+        long wholeName;
         boolean isAsked;
         long firstMove;
         long lastMove;
@@ -32,8 +33,15 @@ final class MovingUploads {
         this.onExcess = onExcess;
     }
 
-    void onHolderHeard(long transfer) {
-        byTransfer.computeIfAbsent(transfer, _ -> new Upload()).isAsked = true;
+    /** @param wholeName 0 if the packet lacks it. In a large drill, two of a box's recent uploads can share the short one. */
+    void onHolderHeard(long transfer, long wholeName) {
+        Upload upload = byTransfer.get(transfer);
+        if (upload == null || (wholeName != 0 && upload.wholeName != 0 && wholeName != upload.wholeName)) {
+            upload = new Upload();
+            byTransfer.put(transfer, upload);
+        }
+        upload.wholeName = wholeName == 0 ? upload.wholeName : wholeName;
+        upload.isAsked = true;
         if (byTransfer.size() > MOST_KEPT) {
             byTransfer.pollFirstEntry();
         }

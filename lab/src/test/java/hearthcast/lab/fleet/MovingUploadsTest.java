@@ -17,10 +17,25 @@ class MovingUploadsTest {
         MovingUploads uploads = new MovingUploads(slots, excess::incrementAndGet);
         packets.chars().forEach(packet -> {
             if (Character.isUpperCase(packet)) {
-                uploads.onHolderHeard(packet);
+                uploads.onHolderHeard(packet, 0);
             }
             uploads.onDataSent(Character.toUpperCase(packet), true);
         });
+        assertThat(excess).hasValue(expected);
+    }
+
+    /** The last of four uploads has the first's short name, and this whole one. */
+    @ParameterizedTest
+    @CsvSource({"65, 2", "0, 2", "1065, 0"})
+    void anUploadThatOnlySharesAnOldOnesShortNameIsNotThatOneMovingAgain(long wholeName, int expected) {
+        AtomicInteger excess = new AtomicInteger();
+        MovingUploads uploads = new MovingUploads(1, excess::incrementAndGet);
+        "ABC".chars().forEach(transfer -> {
+            uploads.onHolderHeard(transfer, transfer);
+            uploads.onDataSent(transfer, true);
+        });
+        uploads.onHolderHeard('A', wholeName);
+        uploads.onDataSent('A', true);
         assertThat(excess).hasValue(expected);
     }
 
@@ -28,7 +43,7 @@ class MovingUploadsTest {
     void dataThatAsksForNoAnswerIsMovementToo() {
         AtomicInteger excess = new AtomicInteger();
         MovingUploads uploads = new MovingUploads(1, excess::incrementAndGet);
-        "AB".chars().forEach(uploads::onHolderHeard);
+        "AB".chars().forEach(transfer -> uploads.onHolderHeard(transfer, 0));
         "ABA".chars().forEach(transfer -> uploads.onDataSent(transfer, false));
         assertThat(excess).hasValue(1);
     }

@@ -58,6 +58,11 @@ public final class Packet {
                 packet.getLong(ShortHeader.is(start(packet)) ? 0 : TRANSFER_AT, ByteOrder.LITTLE_ENDIAN));
     }
 
+    /** The transfer's whole name, or 0 if the header is short. */
+    public static long wholeTransferOf(DirectBuffer packet) {
+        return ShortHeader.is(start(packet)) ? 0 : packet.getLong(TRANSFER_AT, ByteOrder.LITTLE_ENDIAN);
+    }
+
     /** Null if it is no packet of this version. */
     public static @Nullable Packet read(DirectBuffer datagram, int length) {
         if (length < ShortHeader.BYTES + Gcm.TAG_BYTES || length > MAX_BYTES) {
