@@ -16,6 +16,7 @@
     <module>daemon</module>
     <module>raft</module>
     <module>server</module>
+    <module>origin</module>
     <module>publisher</module>
     <module>box</module>
     <module>lab</module>

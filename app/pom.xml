@@ -78,6 +78,13 @@
     </dependency>
     <dependency>
       <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-origin</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
       <artifactId>hearthcast-publisher</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

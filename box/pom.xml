@@ -60,6 +60,13 @@
     </dependency>
     <dependency>
       <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-origin</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
       <artifactId>hearthcast-raft</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

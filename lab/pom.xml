@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-server</artifactId>
+      <artifactId>hearthcast-origin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -71,6 +71,13 @@
     <dependency>
       <groupId>hearthcast</groupId>
       <artifactId>hearthcast-server</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-origin</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>hearthcast</groupId>
-      <artifactId>hearthcast-server</artifactId>
+      <artifactId>hearthcast-origin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -47,6 +47,13 @@
     <dependency>
       <groupId>hearthcast</groupId>
       <artifactId>hearthcast-server</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-origin</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

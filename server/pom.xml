@@ -8,7 +8,7 @@
     <version>0.7.0</version>
   </parent>
   <artifactId>hearthcast-server</artifactId>
-  <description>Scheduler, origin, ledger and control processes, and the dashboard.</description>
+  <description>Scheduler, ledger and control processes, and the dashboard.</description>
 
   <dependencies>
     <dependency>
@@ -25,29 +25,6 @@
       <groupId>tools.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-csv</artifactId>
       <version>${jackson.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.httpcomponents.client5</groupId>
-      <artifactId>httpclient5</artifactId>
-      <version>5.6.5</version>
-      <exclusions>
-        <!-- Maven would take its version, 1.7, over the one that the other modules need. -->
-        <exclusion>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-api</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-      <version>3.2.2</version>
-      <exclusions>
-        <exclusion>
-          <groupId>com.google.errorprone</groupId>
-          <artifactId>error_prone_annotations</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.webjars.npm</groupId>

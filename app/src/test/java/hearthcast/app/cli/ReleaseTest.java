@@ -181,7 +181,7 @@ class ReleaseTest {
         for (Path archive : List.of(box, library)) {
             assertThat(archive.resolve("lib").toFile().list())
                     .anyMatch(jar -> jar.startsWith("hearthcast-client"))
-                    .noneMatch(jar -> jar.matches("(ratis|hls|hearthcast-(raft|server|lab)).*"));
+                    .noneMatch(jar -> jar.matches("(ratis|hls|hearthcast-(raft|server|origin|lab)).*"));
         }
         try (var jar = new ZipFile(box.resolve("hearthcast.jar").toFile())) {
             assertThat(jar.stream()).noneMatch(entry -> entry.getName().contains("harness"));

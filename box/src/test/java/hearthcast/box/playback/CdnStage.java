@@ -1,7 +1,7 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +9,12 @@ import hearthcast.BadInput;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.source.Cdn;
+import hearthcast.origin.source.Cdn.Ask;
+import hearthcast.origin.source.Cdn.Reply;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.Cdn.Ask;
-import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

@@ -1,18 +1,18 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.ondemand.EditionUpload;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

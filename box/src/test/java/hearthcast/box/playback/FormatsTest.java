@@ -1,8 +1,8 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,10 +12,10 @@ import hearthcast.client.hls.Initialization;
 import hearthcast.client.hls.Initialization.Stretch;
 import hearthcast.client.index.Ffmpeg;
 import hearthcast.core.catalog.Title;
+import hearthcast.origin.format.Containers;
+import hearthcast.origin.format.Samples;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.format.Containers;
-import hearthcast.server.format.Samples;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

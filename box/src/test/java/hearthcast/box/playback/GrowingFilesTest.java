@@ -1,14 +1,14 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.format.Samples;
 import hearthcast.publisher.read.Input.Keys;
-import hearthcast.server.format.Samples;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,14 +1,14 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.FallbackUrl;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

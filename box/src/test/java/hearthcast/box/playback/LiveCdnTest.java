@@ -1,17 +1,17 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Piece;
+import hearthcast.origin.format.Samples;
+import hearthcast.origin.source.Cdn.Reply;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.format.Samples;
-import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

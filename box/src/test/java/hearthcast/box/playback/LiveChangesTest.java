@@ -6,11 +6,11 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.FallbackUrl;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.SourceAccess;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;

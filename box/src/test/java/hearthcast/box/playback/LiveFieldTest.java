@@ -1,18 +1,18 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
+import hearthcast.origin.format.Samples;
+import hearthcast.origin.source.Cdn.Ask;
+import hearthcast.origin.source.Cdn.Reply;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.format.Samples;
-import hearthcast.server.source.Cdn.Ask;
-import hearthcast.server.source.Cdn.Reply;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;

@@ -1,8 +1,8 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,12 +13,12 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.origin.source.Cdn;
+import hearthcast.origin.source.Cdn.Ask;
+import hearthcast.origin.source.Cdn.Reply;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.Cdn.Ask;
-import hearthcast.server.source.Cdn.Reply;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

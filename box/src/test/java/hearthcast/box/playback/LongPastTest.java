@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

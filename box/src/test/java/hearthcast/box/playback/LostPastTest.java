@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.source.Cdn;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.TermUnknown;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,15 +1,15 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.ok;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.origin.format.Samples;
+import hearthcast.origin.format.SealedSizes;
+import hearthcast.origin.format.Shape;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.format.Samples;
-import hearthcast.server.format.SealedSizes;
-import hearthcast.server.format.Shape;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

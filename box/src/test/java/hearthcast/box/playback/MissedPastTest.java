@@ -3,11 +3,11 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package hearthcast.box.playback;
 
 import hearthcast.core.catalog.Title;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.ondemand.EditionUpload;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.server.source.Cdn.Ask;
-import hearthcast.server.source.Cdn.Reply;
+import hearthcast.origin.source.Cdn.Ask;
+import hearthcast.origin.source.Cdn.Reply;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

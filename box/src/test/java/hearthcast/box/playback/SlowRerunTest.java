@@ -3,10 +3,10 @@ package hearthcast.box.playback;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.file;
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.file;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,12 +13,12 @@ import hearthcast.client.hls.PlayingOrder;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.origin.format.Samples;
+import hearthcast.origin.source.Cdn;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.format.Samples;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.Charset;

@@ -3,10 +3,10 @@ package hearthcast.box.playback;
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

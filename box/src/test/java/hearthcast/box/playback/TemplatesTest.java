@@ -1,7 +1,7 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

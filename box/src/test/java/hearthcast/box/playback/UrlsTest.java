@@ -1,17 +1,17 @@
 package hearthcast.box.playback;
 
-import static hearthcast.server.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.media;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Ffmpeg;
 import hearthcast.client.index.PlaylistLine;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveStream;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.ondemand.EditionUpload;
 import hearthcast.publisher.read.Input;
-import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;

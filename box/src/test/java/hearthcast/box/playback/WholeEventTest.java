@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.channel.LiveChannel.State;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.TermUnknown;
-import hearthcast.server.source.SourceAccess;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

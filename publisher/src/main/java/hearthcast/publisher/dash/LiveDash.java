@@ -1,5 +1,6 @@
 package hearthcast.publisher.dash;
 
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.LiveManifest;
 import hearthcast.publisher.live.LiveTitle;
@@ -11,7 +12,6 @@ import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Representation;
-import hearthcast.server.source.Urls;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;

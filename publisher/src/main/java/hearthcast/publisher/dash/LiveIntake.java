@@ -1,6 +1,7 @@
 package hearthcast.publisher.dash;
 
 import hearthcast.client.index.Uris;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.dash.LiveLane.Dating;
 import hearthcast.publisher.dash.LiveLane.Haul;
 import hearthcast.publisher.dash.LiveLane.Part;
@@ -24,7 +25,6 @@ import hearthcast.publisher.read.Rendition.Segment;
 import hearthcast.publisher.read.Representation;
 import hearthcast.publisher.read.Representation.Address;
 import hearthcast.publisher.read.Representation.Slot;
-import hearthcast.server.format.FileRole;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

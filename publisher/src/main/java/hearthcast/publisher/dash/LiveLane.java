@@ -1,6 +1,7 @@
 package hearthcast.publisher.dash;
 
 import hearthcast.BadInput;
+import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.live.LiveTrack.Ready;
@@ -10,7 +11,6 @@ import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition.Segment;
 import hearthcast.publisher.read.Representation;
 import hearthcast.publisher.read.Representation.Slot;
-import hearthcast.server.source.HttpSource.Stat;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;

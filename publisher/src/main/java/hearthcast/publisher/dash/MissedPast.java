@@ -2,6 +2,7 @@ package hearthcast.publisher.dash;
 
 import hearthcast.BadInput;
 import hearthcast.core.catalog.Track;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.dash.LivePeriod.Cut;
 import hearthcast.publisher.dash.LivePeriod.Series;
 import hearthcast.publisher.dash.PlayersMpd.Owed;
@@ -20,7 +21,6 @@ import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Representation;
 import hearthcast.publisher.read.Representation.Address;
 import hearthcast.publisher.read.Representation.Slot;
-import hearthcast.server.format.FileRole;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

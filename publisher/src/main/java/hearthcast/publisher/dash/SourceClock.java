@@ -3,12 +3,12 @@ package hearthcast.publisher.dash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.live.LiveRounds;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.source.Urls;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayDeque;

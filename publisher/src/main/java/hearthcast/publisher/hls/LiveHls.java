@@ -2,6 +2,7 @@ package hearthcast.publisher.hls;
 
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Track;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.hls.LivePlaylist.Standing;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.LiveFiles.Placed;
@@ -20,7 +21,6 @@ import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Rendition.Grade;
 import hearthcast.publisher.read.Variants;
-import hearthcast.server.format.FileRole;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

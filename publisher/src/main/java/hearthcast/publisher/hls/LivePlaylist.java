@@ -2,6 +2,7 @@ package hearthcast.publisher.hls;
 
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
+import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;
@@ -21,7 +22,6 @@ import hearthcast.publisher.read.PlaylistReader;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Rendition.Segment;
-import hearthcast.server.source.HttpSource.Stat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

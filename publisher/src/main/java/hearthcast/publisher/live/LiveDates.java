@@ -1,9 +1,9 @@
 package hearthcast.publisher.live;
 
+import hearthcast.origin.format.Containers;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.Playlist.Item;
 import hearthcast.publisher.read.PlaylistReader;
-import hearthcast.server.format.Containers;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -1,6 +1,6 @@
 package hearthcast.publisher.live;
 
-import hearthcast.server.format.Framing;
+import hearthcast.origin.format.Framing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package hearthcast.publisher.live;
 
 import hearthcast.BadInput;
+import hearthcast.origin.format.Aes128;
+import hearthcast.origin.format.Containers;
+import hearthcast.origin.format.Format;
+import hearthcast.origin.format.Framing;
 import hearthcast.publisher.read.Locks.Lock;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition.Segment;
 import hearthcast.publisher.read.Seams;
-import hearthcast.server.format.Aes128;
-import hearthcast.server.format.Containers;
-import hearthcast.server.format.Format;
-import hearthcast.server.format.Framing;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -2,14 +2,14 @@ package hearthcast.publisher.live;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Sha256;
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.format.Format;
+import hearthcast.origin.format.SealedSizes;
+import hearthcast.origin.format.Shape;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition.Segment;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.format.Format;
-import hearthcast.server.format.SealedSizes;
-import hearthcast.server.format.Shape;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;

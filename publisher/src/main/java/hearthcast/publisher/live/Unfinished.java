@@ -1,11 +1,11 @@
 package hearthcast.publisher.live;
 
+import hearthcast.origin.format.Aes128;
+import hearthcast.origin.format.Aes128.Opened;
+import hearthcast.origin.format.Containers;
 import hearthcast.publisher.read.Locks.Lock;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Rendition.Segment;
-import hearthcast.server.format.Aes128;
-import hearthcast.server.format.Aes128.Opened;
-import hearthcast.server.format.Containers;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package hearthcast.publisher.live;
 
 import hearthcast.BadInput;
+import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Reference;
-import hearthcast.server.source.HttpSource.Stat;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.Arrays;

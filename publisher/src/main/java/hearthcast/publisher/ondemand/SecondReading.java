@@ -2,6 +2,8 @@ package hearthcast.publisher.ondemand;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Sha256;
+import hearthcast.origin.source.HttpSource.Refused;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Input.Flag;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Presentation;
@@ -9,8 +11,6 @@ import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Rendition.Segment;
 import hearthcast.publisher.read.SteadyReading;
-import hearthcast.server.source.HttpSource.Refused;
-import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.List;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package hearthcast.publisher.parts;
 
 import hearthcast.BadInput;
+import hearthcast.origin.format.CmafChunks;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Representation;
 import hearthcast.publisher.read.Representation.Slot;
-import hearthcast.server.format.CmafChunks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -49,7 +49,10 @@ public final class ChunkedSegment implements PartSource {
     /** The segment that follows this one. Null unless parts are asked for, the representation is CMAF in chunks, and its period goes on. */
     public static @Nullable PartSource after(
             Slot last, Representation one, byte @Nullable [] initialization, PackageFiles files) {
-        if (!files.has(Input.Flag.DASH_PARTS) || !one.isChunked() || initialization == null || new CmafChunks(initialization, 0).timescale() <= 0) {
+        if (!files.has(Input.Flag.DASH_PARTS)
+                || !one.isChunked()
+                || initialization == null
+                || new CmafChunks(initialization, 0).timescale() <= 0) {
             return null;
         }
         double earlyUs = 1e6 * one.availabilityOffsetS();

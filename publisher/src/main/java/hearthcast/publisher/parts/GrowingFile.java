@@ -1,9 +1,9 @@
 package hearthcast.publisher.parts;
 
 import hearthcast.BadInput;
+import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
-import hearthcast.server.source.HttpSource.Stat;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

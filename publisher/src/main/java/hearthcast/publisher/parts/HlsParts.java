@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Uris;
+import hearthcast.origin.format.Containers;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.parts.ListedParts.Named;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.publisher.read.PackageFiles;
@@ -11,8 +13,6 @@ import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.PlaylistReader;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.format.Containers;
-import hearthcast.server.format.FileRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

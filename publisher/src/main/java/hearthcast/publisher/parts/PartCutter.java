@@ -1,8 +1,8 @@
 package hearthcast.publisher.parts;
 
+import hearthcast.origin.format.CmafChunks;
+import hearthcast.origin.format.CmafChunks.Fragment;
 import hearthcast.publisher.parts.PartSource.Made;
-import hearthcast.server.format.CmafChunks;
-import hearthcast.server.format.CmafChunks.Fragment;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

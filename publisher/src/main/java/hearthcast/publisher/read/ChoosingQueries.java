@@ -3,12 +3,12 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.PlaylistLine;
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.source.HttpSource;
+import hearthcast.origin.source.HttpSource.Body;
+import hearthcast.origin.source.HttpSource.Refused;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.source.HttpSource;
-import hearthcast.server.source.HttpSource.Body;
-import hearthcast.server.source.HttpSource.Refused;
-import hearthcast.server.source.Urls;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;

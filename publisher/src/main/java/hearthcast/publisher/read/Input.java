@@ -1,9 +1,9 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.server.source.SourceAccess;
-import hearthcast.server.source.SourceAccess.Host;
-import hearthcast.server.source.Urls;
+import hearthcast.origin.source.SourceAccess;
+import hearthcast.origin.source.SourceAccess.Host;
+import hearthcast.origin.source.Urls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,9 +1,9 @@
 package hearthcast.publisher.read;
 
-import hearthcast.server.format.FileRole;
-import hearthcast.server.source.HttpSource;
-import hearthcast.server.source.HttpSource.Refused;
-import hearthcast.server.source.Urls;
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.source.HttpSource;
+import hearthcast.origin.source.HttpSource.Refused;
+import hearthcast.origin.source.Urls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

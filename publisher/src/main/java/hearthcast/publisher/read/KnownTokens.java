@@ -1,9 +1,9 @@
 package hearthcast.publisher.read;
 
-import hearthcast.server.source.Cookies.Cookie;
-import hearthcast.server.source.HttpSource.Patience;
-import hearthcast.server.source.SourceAccess;
-import hearthcast.server.source.Urls;
+import hearthcast.origin.source.Cookies.Cookie;
+import hearthcast.origin.source.HttpSource.Patience;
+import hearthcast.origin.source.SourceAccess;
+import hearthcast.origin.source.Urls;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package hearthcast.publisher.read;
 
 import hearthcast.client.index.Uris;
-import hearthcast.server.source.Urls;
+import hearthcast.origin.source.Urls;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,10 +1,10 @@
 package hearthcast.publisher.read;
 
 import hearthcast.client.index.PlaylistLine;
+import hearthcast.origin.format.Aes128;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.read.Playlist.Item;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.format.Aes128;
-import hearthcast.server.format.FileRole;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package hearthcast.publisher.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
-import hearthcast.server.format.Format;
+import hearthcast.origin.format.Format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

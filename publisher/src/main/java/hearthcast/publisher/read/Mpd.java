@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.MpdPeriods;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.PackageFiles.Content;
-import hearthcast.server.source.Urls;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.time.ZoneOffset;

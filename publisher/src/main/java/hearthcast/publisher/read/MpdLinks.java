@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Uris;
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Locator.Found;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.source.Urls;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;

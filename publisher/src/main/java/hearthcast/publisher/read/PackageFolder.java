@@ -2,8 +2,8 @@ package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Uris;
+import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.read.Locator.Found;
-import hearthcast.server.source.HttpSource.Stat;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,8 +2,8 @@ package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Uris;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;

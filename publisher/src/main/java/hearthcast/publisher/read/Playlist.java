@@ -1,9 +1,9 @@
 package hearthcast.publisher.read;
 
 import hearthcast.client.index.PlaylistLine;
+import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.read.Rendition.Grade;
 import hearthcast.publisher.read.Rendition.Segment;
-import hearthcast.server.format.FileRole;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

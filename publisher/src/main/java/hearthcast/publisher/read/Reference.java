@@ -1,8 +1,8 @@
 package hearthcast.publisher.read;
 
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Locks.Lock;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.source.Urls;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package hearthcast.publisher.read;
 
 import hearthcast.client.index.StatedStretch;
-import hearthcast.server.format.FileRole;
+import hearthcast.origin.format.FileRole;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
-import hearthcast.server.source.HttpSource.Refused;
-import hearthcast.server.source.Urls;
+import hearthcast.origin.source.HttpSource.Refused;
+import hearthcast.origin.source.Urls;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.LinkedHashMap;

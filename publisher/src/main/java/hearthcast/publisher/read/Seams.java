@@ -1,10 +1,10 @@
 package hearthcast.publisher.read;
 
 import hearthcast.common.io.Sha256;
+import hearthcast.origin.format.Aes128;
+import hearthcast.origin.format.Framing;
 import hearthcast.publisher.read.Locks.Lock;
 import hearthcast.publisher.read.Rendition.Segment;
-import hearthcast.server.format.Aes128;
-import hearthcast.server.format.Framing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.client.index.Uris;
+import hearthcast.origin.format.Format;
+import hearthcast.origin.source.Cookies.Cookie;
+import hearthcast.origin.source.SourceAccess.Header;
+import hearthcast.origin.source.SourceAccess.Host;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.TokenTrials.Suspect;
-import hearthcast.server.format.Format;
-import hearthcast.server.source.Cookies.Cookie;
-import hearthcast.server.source.SourceAccess.Header;
-import hearthcast.server.source.SourceAccess.Host;
-import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.Arrays;

@@ -1,14 +1,14 @@
 package hearthcast.publisher.read;
 
-import hearthcast.server.format.FileRole;
-import hearthcast.server.format.Format;
-import hearthcast.server.source.HttpSource;
-import hearthcast.server.source.HttpSource.Body;
-import hearthcast.server.source.HttpSource.Patience;
-import hearthcast.server.source.HttpSource.Refused;
-import hearthcast.server.source.SourceAccess;
-import hearthcast.server.source.SourceAccess.Header;
-import hearthcast.server.source.Urls;
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.format.Format;
+import hearthcast.origin.source.HttpSource;
+import hearthcast.origin.source.HttpSource.Body;
+import hearthcast.origin.source.HttpSource.Patience;
+import hearthcast.origin.source.HttpSource.Refused;
+import hearthcast.origin.source.SourceAccess;
+import hearthcast.origin.source.SourceAccess.Header;
+import hearthcast.origin.source.Urls;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;

@@ -2,9 +2,9 @@ package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Uris;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Input.Keys;
 import hearthcast.publisher.read.KeyParameters.Use;
-import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package hearthcast.publisher.read;
 
 import hearthcast.BadInput;
 import hearthcast.common.io.Sha256;
+import hearthcast.origin.source.Urls;
 import hearthcast.publisher.read.Reference.Kind;
-import hearthcast.server.source.Urls;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.HashSet;

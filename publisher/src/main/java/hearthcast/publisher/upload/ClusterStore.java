@@ -2,9 +2,9 @@ package hearthcast.publisher.upload;
 
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.host.SourceLink;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.protocol.transfer.Segment;
-import hearthcast.server.origin.SourceLink;
-import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.SegmentCodec;

@@ -2,8 +2,8 @@ package hearthcast.publisher.upload;
 
 import hearthcast.BadInput;
 import hearthcast.core.catalog.SegmentKey;
-import hearthcast.server.origin.SourceLink;
-import hearthcast.server.source.SourceAccess;
+import hearthcast.origin.host.SourceLink;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import java.io.IOException;
 import java.util.List;

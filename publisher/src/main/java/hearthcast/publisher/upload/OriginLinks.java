@@ -2,10 +2,10 @@ package hearthcast.publisher.upload;
 
 import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Json;
-import hearthcast.server.origin.Links;
-import hearthcast.server.origin.OriginRoutes;
-import hearthcast.server.origin.SourceLink;
-import hearthcast.server.source.SourceAccess;
+import hearthcast.origin.host.Links;
+import hearthcast.origin.host.OriginRoutes;
+import hearthcast.origin.host.SourceLink;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.transport.media.Location;
 import java.io.IOException;
 import java.util.HashSet;

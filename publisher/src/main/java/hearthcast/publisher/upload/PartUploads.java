@@ -1,8 +1,8 @@
 package hearthcast.publisher.upload;
 
 import hearthcast.client.cluster.Server;
-import hearthcast.server.origin.OriginWatch;
-import hearthcast.server.origin.PartRoutes;
+import hearthcast.origin.host.OriginWatch;
+import hearthcast.origin.host.PartRoutes;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

@@ -1,17 +1,17 @@
 package hearthcast.publisher.ondemand;
 
-import static hearthcast.server.source.Cdn.media;
-import static hearthcast.server.source.Cdn.ok;
-import static hearthcast.server.source.Cdn.status;
+import static hearthcast.origin.source.Cdn.media;
+import static hearthcast.origin.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.source.Cdn;
+import hearthcast.origin.source.SourceAccess.Top;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.EditionPart;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.SourceAccess.Top;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package hearthcast.publisher.ondemand;
 
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.origin.host.SourceLink;
+import hearthcast.origin.source.SourceAccess;
 import hearthcast.protocol.transfer.Segment;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.upload.EditionPart;
-import hearthcast.server.origin.SourceLink;
-import hearthcast.server.source.SourceAccess;
 import hearthcast.transport.media.TestSegments;
 import java.net.URI;
 import java.util.ArrayList;

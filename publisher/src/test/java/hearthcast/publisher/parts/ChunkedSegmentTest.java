@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.format.Samples;
+import hearthcast.origin.source.Cdn;
+import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.parts.PartSource.Made;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.Mpd;
@@ -11,10 +15,6 @@ import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PackageFiles.Content;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Representation.Slot;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.format.Samples;
-import hearthcast.server.source.Cdn;
-import hearthcast.server.source.HttpSource.Stat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +71,8 @@ class ChunkedSegmentTest {
 
     @Test
     void anMpdHasNoPartsUnlessTheyAreAskedFor() {
-        assertThat(source(new PackageFiles(Input.of(folder.resolve("v.mpd")), true))).isNull();
+        assertThat(source(new PackageFiles(Input.of(folder.resolve("v.mpd")), true)))
+                .isNull();
     }
 
     @Test
@@ -150,12 +151,18 @@ class ChunkedSegmentTest {
     }
 
     private PackageFiles local() {
-        return new PackageFiles(new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access(), Input.Flag.DASH_PARTS), true);
+        return new PackageFiles(
+                new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access(), Input.Flag.DASH_PARTS), true);
     }
 
     private PartSource fetched() {
         return source(new PackageFiles(
-                new Input(List.of(cdn.url("/v.mpd").toString()), cdn.access(), Input.Flag.PUBLIC_URLS, Input.Flag.DASH_PARTS), true));
+                new Input(
+                        List.of(cdn.url("/v.mpd").toString()),
+                        cdn.access(),
+                        Input.Flag.PUBLIC_URLS,
+                        Input.Flag.DASH_PARTS),
+                true));
     }
 
     private static PartSource source(PackageFiles files) {

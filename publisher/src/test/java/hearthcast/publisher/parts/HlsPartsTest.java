@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package hearthcast.publisher.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.origin.format.FileRole;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.live.SegmentGate;
 import hearthcast.publisher.read.Reference.Kind;
 import hearthcast.publisher.read.Rendition.Segment;
-import hearthcast.server.format.FileRole;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package hearthcast.publisher.read;
 
-import static hearthcast.server.source.Cdn.ok;
+import static hearthcast.origin.source.Cdn.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.origin.source.Cdn;
 import hearthcast.publisher.ondemand.Edition;
 import hearthcast.publisher.read.Input.Flag;
-import hearthcast.server.source.Cdn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

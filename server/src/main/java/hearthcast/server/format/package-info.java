@@ -1,5 +1,0 @@
-/** What the bytes of a package's files are, by their structure alone. It reads nothing itself, and throws on no input. */
-@NullMarked
-package hearthcast.server.format;
-
-import org.jspecify.annotations.NullMarked;

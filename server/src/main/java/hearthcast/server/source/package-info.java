@@ -1,5 +1,0 @@
-/** Reading a service's own store or CDN over HTTP, for the publisher and for origins that stand in front of it. */
-@NullMarked
-package hearthcast.server.source;
-
-import org.jspecify.annotations.NullMarked;
