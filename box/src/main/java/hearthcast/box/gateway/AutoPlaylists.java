@@ -23,7 +23,7 @@ final class AutoPlaylists {
      * Gives the stream's map a URL of its own. Its segments leave another rung's initialisation in the decoder, and Shaka Player
      * would not load the top rung's again on moving there.
      */
-    private static final String OWN_MAP = "hearthcast-auto=map";
+    static final String OWN_MAP = "hearthcast-auto=map";
 
     private AutoPlaylists() {}
 

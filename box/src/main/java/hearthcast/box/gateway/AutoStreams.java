@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * that has come in time. So nothing is promised to its player, and the player need not be steered. Thread-safe; calls block.
  */
 final class AutoStreams {
+    private static final Pattern NEEDS_NO_MAP = Pattern.compile(".*\\.(m3u8|ts)");
+
     private final OpenTitles titles;
     private final Memory memory;
 
@@ -56,20 +59,34 @@ final class AutoStreams {
      * What takes this file's place at a CDN, which has only the published ones. There an MP4's segment comes without its
      * initialisation, so it has to be of the rung that the player got last. Call it for every request, and before it is answered.
      */
-    Target atCdn(Title title, Target asked) {
-        Contents last = asked.isBare() ? null : titles.open(title).lastIndex();
-        if (last == null || PartName.parse(asked.path()) != null) {
+    Target atCdn(Title title, Request request) {
+        Target asked = request.target();
+        if (asked.isBare() || PartName.parse(asked.path()) != null) {
             return asked;
+        }
+        Mixture mixture = titles.open(title).mixture();
+        Caller caller = Caller.of(request);
+        if (request.head().uri().contains(AutoPlaylists.OWN_MAP)) {
+            mixture.onMapAsked(caller);
+        }
+        Contents last = titles.open(title).lastIndex();
+        if (last == null) {
+            return asked.isAuto() && NEEDS_NO_MAP.matcher(asked.path()).matches() ? asked.published() : asked;
         }
         Rungs rungs = new Rungs(title, last.index());
         boolean isAuto = asked.isAuto() && !rungs.lists(asked.file());
         Target own = isAuto ? asked.published() : asked;
         List<Piece> pieces = last.index().files().getOrDefault(own.file(), List.of());
-        if (pieces.isEmpty() || title.track(pieces.getFirst().track()) == null) {
+        if (pieces.isEmpty()) {
+            // Which rungs a segment in a page has cannot be read while the home is cut off.
+            boolean isPaged = isAuto && !last.index().playlists().containsKey(own.file());
+            return isPaged && mixture.hasLowerDecoder(caller) ? asked : own;
+        }
+        if (title.track(pieces.getFirst().track()) == null) {
             return own;
         }
         Piece piece = pieces.getFirst();
-        int track = titles.open(title).mixture().decodable(title.top(piece.track()), piece.track(), isAuto);
+        int track = mixture.decodable(caller, title.top(piece.track()), piece.track(), isAuto);
         if (track == piece.track()) {
             return own;
         }
@@ -115,6 +132,7 @@ final class AutoStreams {
                 titles.open(known.title())
                         .mixture()
                         .onInitialized(
+ Caller.of(request),
                                 known.title().top(piece.track()),
                                 piece.track(),
                                 pieces.getFirst().track());

@@ -3,8 +3,10 @@ package hearthcast.box.gateway;
 import hearthcast.client.index.Piece;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,9 @@ final class Mixture {
     /** The track of the stream that a player is on, and of the initialisation that it was last given there. */
     private record Decoder(int stream, int track) {}
 
-    /** By ladder. Players of one home share it. */
-    private final Map<Integer, Decoder> decoders = new HashMap<>();
+    private record Seat(Caller caller, int ladder) {}
+
+    private final SequencedMap<Seat, Decoder> decoders = new LinkedHashMap<>();
 
     private final SequencedSet<Place> unmixed = new LinkedHashSet<>();
 
@@ -47,8 +50,21 @@ final class Mixture {
         return shownBefore.get();
     }
 
-    synchronized void onInitialized(int ladder, int stream, int track) {
-        decoders.put(ladder, new Decoder(stream, track));
+    synchronized void onInitialized(Caller caller, int ladder, int stream, int track) {
+        decoders.putLast(new Seat(caller, ladder), new Decoder(stream, track));
+        if (decoders.size() > MOST_REMEMBERED) {
+            decoders.pollFirstEntry();
+        }
+    }
+
+    /** It starts again, from the stream's own rung. */
+    synchronized void onMapAsked(Caller caller) {
+        decoders.keySet().removeIf(seat -> seat.caller.equals(caller));
+    }
+
+    synchronized boolean hasLowerDecoder(Caller caller) {
+        return decoders.entrySet().stream()
+                .anyMatch(last -> last.getKey().caller.equals(caller) && last.getValue().track != last.getValue().stream);
     }
 
     /**
@@ -57,12 +73,13 @@ final class Mixture {
      *
      * @param stream the track that it asks for
      */
-    synchronized int decodable(int ladder, int stream, boolean isAuto) {
-        Decoder last = decoders.get(ladder);
+    synchronized int decodable(Caller caller, int ladder, int stream, boolean isAuto) {
+        Seat seat = new Seat(caller, ladder);
+        Decoder last = decoders.get(seat);
         if (last != null && isAuto && last.stream == stream) {
             return last.track;
         }
-        decoders.remove(ladder);
+        decoders.remove(seat);
         return stream;
     }
 

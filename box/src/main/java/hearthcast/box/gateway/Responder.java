@@ -116,7 +116,7 @@ final class Responder {
                     Backups.steering(fallback != null && !titles.isOverloaded() && !titles.isRevoked()));
             return;
         }
-        Target published = fallback == null ? target : autoStreams.atCdn(title, target);
+        Target published = fallback == null ? target : autoStreams.atCdn(title, request);
         String elsewhere = fallback == null || titles.isReused(title, published) ? null : published.at(fallback);
         if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
             count(GatewayCounter.LEFT_OUT, 1);
@@ -195,7 +195,7 @@ final class Responder {
 
     private void sendAway(String location, Title title, Request request, Reply reply)
             throws IOException, InterruptedException {
-        long size = titles.knownSize(title, request.target());
+        long size = titles.knownSize(title, autoStreams.atCdn(title, request));
         if (size < 0) {
             pilot.played().add(Count.HANDOVERS, 1);
         } else if (request.method().equals(HttpMethod.GET)) {

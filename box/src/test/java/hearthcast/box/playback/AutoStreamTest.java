@@ -3,6 +3,7 @@ package hearthcast.box.playback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.directory.Played;
 import hearthcast.client.index.Browser;
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.client.index.Ffmpeg;
@@ -120,6 +121,46 @@ class AutoStreamTest {
         assertThat(location(chosen.get(3))).isEqualTo(CDN + rung + "/3.seg");
         assertThat(location(lowest.get(2))).isEqualTo(CDN + "v1/2.seg");
         assertThat(location(chosen.get(3))).as("it has loaded the map again").isEqualTo(CDN + "v0/3.seg");
+    }
+
+    @Test
+    void thatIsTheTopRungForAnotherPlayerAndForOneThatLoadsTheStreamsMapAgain() throws Exception {
+        publish(MP4);
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+        String stream = links("show/master.m3u8", PAGE).getFirst();
+        String map = new String(cluster.get(stream, PAGE).body(), UTF_8).replaceFirst("(?s).*MAP:URI=\"([^\"]*).*", "$1");
+        List<String> chosen = links(stream, PAGE);
+        assertThat(cluster.get(chosen.get(1), PAGE).body()).endsWith(files("v1/1.seg"));
+
+        cluster.isCutOff = true;
+
+        assertThat(cluster.get(chosen.get(2), "User-Agent", "Mozilla/5.0 (TV)", "Origin", Browser.ORIGIN).headers().firstValue("Location"))
+                .contains(CDN + "v0/2.seg");
+        assertThat(location(chosen.get(2))).isEqualTo(CDN + "v1/2.seg");
+        cluster.get(URI.create(stream).resolve(map).toString(), PAGE);
+        assertThat(location(chosen.get(3))).isEqualTo(CDN + "v0/3.seg");
+    }
+
+    @Test
+    void theFallbacksBytesAreCounted() throws Exception {
+        publish("");
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+        List<String> chosen = links(links("show/master.m3u8", PAGE).getFirst(), PAGE);
+        cluster.isCutOff = true;
+
+        assertThat(location(chosen.get(2))).isEqualTo(CDN + "v0/2.seg");
+        assertThat(cluster.played.counts()).containsEntry(Played.Count.FALLBACK, (long) files("v0/2.seg").length);
+    }
+
+    @Test
+    void aPlaylistFallsBackThoughTheGatewayHasNoIndex() throws Exception {
+        publish("");
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+        String stream = links("show/master.m3u8", PAGE).getFirst();
+        cluster.isCutOff = true;
+        cluster.restartGateway();
+
+        assertThat(location(stream)).isEqualTo(CDN + "v0/index.m3u8");
     }
 
     @Test
