@@ -7,8 +7,9 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 | Design | What happened |
 |---|---|
-| Premieres | A drill at a load of 490 refused 80%, and failed the check of slots for want of evidence on 54 credited leases. No box was over its slots. Not traced. |
-| The delivery core | Downgrades rose in `homes-evening` (242 to 357) and `homes-outage` (1,181 to 1,423). One seed of `crowd-close` refused 25 in 100,000. |
+| The delivery core | One seed of `crowd-close` refused 25 in 100,000, and one of `six-matches` 241. Random seed 1000000110 does not get its top rung back. |
+| Parts of DASH | Shaka Player stood for over 20 s after a takeover on another encoder. |
+| Viewing figures | In one independent trial a bad ISP did not show within 45 s; its buffers may not have run dry. `explain --homes` listed a playing home by a report 141 s old. |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
 | | One run got 503 for ten segments with the origin dead, which 0.6.0 played. It held with `--preheat`. Not traced. |
 | Pages | The publisher holds the whole event: 526 MB and 5.7 s of CPU an update at 259,000 segments, under load. That has since fallen by about 30%, and still grows with the event. An MPD without a depth no longer slides. |
@@ -19,6 +20,10 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 - **The ledger and control.** With 3 s a sync, an election would not finish.
 - **Restores.** Values that 0.6.0 set have no stamps.
-- **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three, or an origin that stalls after its first frame.
+- **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three.
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.
+- **Starts after an outage.** `Pools.cold` stays set until the home's next ask, so a start a minute later begins low.
+- **Tokens.** A copied box is told to delete its `identity.json`, but its token gives it the same id. Payouts by account after wiped boxes and restores have had no independent trial.
+- **Editions.** `LowLatency` and a replaced programme still go by the highest id, which matters after merged restores.
+- **A new publisher** could wait longer for origins that are only away, before it begins a new programme.
 - **Pages.** See [what is left](../pages.md#what-is-left).
