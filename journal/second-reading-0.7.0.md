@@ -92,3 +92,8 @@ One run each, on a busy machine, with scripted encoders whose segments name thei
 | Health | The origins' packets of over 1,400 bytes are lost | Named in 24 s with homes on four networks. **With one, nothing played for 112 s and `status` passed:** the origins were not idle and counted no shortage. A known issue. |
 
 **Not tried:** old disks at origins under a live event, ladders, real players, restores of titles and settings, and false alarms.
+
+## A last reading
+
+A further model read the tests that the testers had changed. `MovingUploads`, `RandomTrialTest`, `RerunTest`, `AgeingTest`, `SliversTest`, `BrowserTest` and `PlayerPageTest` were as strict, and `IntakeTest`, `GatewayLimitsTest` and `SearchTest` stricter.
+Three were looser, and were tightened as it proposed: `FollowingPlayer` excused a hang by one short pause, `RandomLaddersTest` did not check which rungs have automatic streams, and `RestoreOrderTest`'s properties had lost their earlier histories.

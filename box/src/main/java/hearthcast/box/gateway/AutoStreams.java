@@ -132,7 +132,7 @@ final class AutoStreams {
                 titles.open(known.title())
                         .mixture()
                         .onInitialized(
- Caller.of(request),
+                                Caller.of(request),
                                 known.title().top(piece.track()),
                                 piece.track(),
                                 pieces.getFirst().track());

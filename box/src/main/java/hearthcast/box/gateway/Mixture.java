@@ -64,7 +64,8 @@ final class Mixture {
 
     synchronized boolean hasLowerDecoder(Caller caller) {
         return decoders.entrySet().stream()
-                .anyMatch(last -> last.getKey().caller.equals(caller) && last.getValue().track != last.getValue().stream);
+                .anyMatch(
+                        last -> last.getKey().caller.equals(caller) && last.getValue().track != last.getValue().stream);
     }
 
     /**

@@ -128,13 +128,16 @@ class AutoStreamTest {
         publish(MP4);
         cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
         String stream = links("show/master.m3u8", PAGE).getFirst();
-        String map = new String(cluster.get(stream, PAGE).body(), UTF_8).replaceFirst("(?s).*MAP:URI=\"([^\"]*).*", "$1");
+        String map =
+                new String(cluster.get(stream, PAGE).body(), UTF_8).replaceFirst("(?s).*MAP:URI=\"([^\"]*).*", "$1");
         List<String> chosen = links(stream, PAGE);
         assertThat(cluster.get(chosen.get(1), PAGE).body()).endsWith(files("v1/1.seg"));
 
         cluster.isCutOff = true;
 
-        assertThat(cluster.get(chosen.get(2), "User-Agent", "Mozilla/5.0 (TV)", "Origin", Browser.ORIGIN).headers().firstValue("Location"))
+        assertThat(cluster.get(chosen.get(2), "User-Agent", "Mozilla/5.0 (TV)", "Origin", Browser.ORIGIN)
+                        .headers()
+                        .firstValue("Location"))
                 .contains(CDN + "v0/2.seg");
         assertThat(location(chosen.get(2))).isEqualTo(CDN + "v1/2.seg");
         cluster.get(URI.create(stream).resolve(map).toString(), PAGE);

@@ -45,16 +45,17 @@ final class FollowingPlayer {
         return new String(answer.body(), UTF_8);
     }
 
-    /** Runs it, and tells whether this process was held up for half a second meanwhile. */
+    /** Runs it, and tells whether this process was held up for over half of a gateway's 7 s meanwhile. */
     private static boolean standsStillDuring(Runnable work) throws InterruptedException {
         long lookedNs = System.nanoTime();
-        long longestNs = 0;
+        long lostNs = 0;
         Thread worker = Thread.startVirtualThread(work);
         for (boolean isOver = false; !isOver; lookedNs = System.nanoTime()) {
             isOver = worker.join(Duration.ofMillis(50));
-            longestNs = Math.max(longestNs, System.nanoTime() - lookedNs);
+            lostNs += Math.max(
+                    0, System.nanoTime() - lookedNs - Duration.ofMillis(50).toNanos());
         }
-        return longestNs > Duration.ofMillis(500).toNanos();
+        return lostNs > Duration.ofMillis(3_500).toNanos();
     }
 
     /** Each segment's URL, by its media sequence number or by its time on the MPD's timeline. */

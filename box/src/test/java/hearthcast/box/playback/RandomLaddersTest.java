@@ -111,9 +111,13 @@ class RandomLaddersTest {
         List<String> automatic =
                 first.stream().filter(link -> link.contains("hearthcast-auto-")).toList();
         assertThat(first.stream().filter(link -> !automatic.contains(link))).isEqualTo(published);
-        assertThat(automatic).as("one for each rung but the lowest").hasSize(rungs - 1);
+        assertThat(automatic.stream().map(link -> link.split("/", -1)[1]))
+                .as("one for each rung but the lowest")
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, rungs - 1)
+                        .mapToObj(rung -> "v" + rung)
+                        .toList());
         assertThat(second).containsExactly(first.getFirst());
-        assertThat(first.getFirst()).startsWith("show/v0/");
+        assertThat(first.getFirst()).startsWith("show/v0/hearthcast-auto-");
         for (String stream : automatic) {
             List<String> chosen = links(stream, PlaylistLine::isUri, PAGE);
             assertThat(chosen).hasSize(segments);

@@ -27,31 +27,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreOrderTest {
     private static final int STEPS = 60;
 
-    @Property(seed = "1", tries = 33, shrinking = ShrinkingMode.OFF)
+    /** Each seed has a history without the commands for subscribers, and one with them. */
+    private static final List<Integer> MIXES = List.of(20, ControlHistory.KINDS);
+
+    @Property(seed = "1", tries = 30, shrinking = ShrinkingMode.OFF)
     void theLastCommandOnEachThingIsInForceOnceEveryCopyIsMerged(@ForAll long seed) {
-        assertLastCommandsStand(seed, Calendar.RIGHT);
+        MIXES.forEach(kinds -> assertLastCommandsStand(seed, Calendar.RIGHT, kinds));
     }
 
-    @Property(seed = "2", tries = 33, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "2", tries = 30, shrinking = ShrinkingMode.OFF)
     void alsoIfTheCalendarLeapsBothWays(@ForAll long seed) {
-        assertLastCommandsStand(seed, Calendar.WRONG);
+        MIXES.forEach(kinds -> assertLastCommandsStand(seed, Calendar.WRONG, kinds));
     }
 
-    @Property(seed = "3", tries = 33, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "3", tries = 30, shrinking = ShrinkingMode.OFF)
     void anyOrderOfMergesGivesTheSameDirectoryWhateverTheCalendar(@ForAll long seed, @ForAll Calendar calendar) {
-        assertOrdersAgree(seed, calendar, ControlHistory.KINDS, seed);
+        MIXES.forEach(kinds -> assertOrdersAgree(seed, calendar, kinds, seed));
     }
 
-    @Property(seed = "4", tries = 33, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "4", tries = 30, shrinking = ShrinkingMode.OFF)
     void noLateServerOverrulesARunningControlThoughItsCalendarWasAhead(@ForAll long seed) {
-        ControlHistory history = new ControlHistory(seed, Calendar.WRONG_AND_BLIND);
-        history.live(STEPS);
-        history.restore();
-        IntStream.range(0, 15).forEach(_ -> history.command());
+        for (int kinds : MIXES) {
+            ControlHistory history = new ControlHistory(seed, Calendar.WRONG_AND_BLIND, kinds);
+            history.live(STEPS);
+            history.restore();
+            IntStream.range(0, 15).forEach(_ -> history.command());
 
-        history.comeAllBack();
+            history.comeAllBack();
 
-        history.all.assertInForceSinceRestore(history.view(), history.homes);
+            history.all.assertInForceSinceRestore(history.view(), history.homes);
+        }
     }
 
     /** Two lines of restores each begin an epoch after the first key, and a third retires stolen keys in between. */
@@ -108,8 +113,8 @@ class RestoreOrderTest {
         assertThat(LastCommands.shown(one.view(), one.homes)).isEqualTo(LastCommands.shown(other.view(), other.homes));
     }
 
-    private static void assertLastCommandsStand(long seed, Calendar calendar) {
-        ControlHistory history = new ControlHistory(seed, calendar);
+    private static void assertLastCommandsStand(long seed, Calendar calendar, int kinds) {
+        ControlHistory history = new ControlHistory(seed, calendar, kinds);
         history.live(STEPS);
 
         history.mergeAll(new Random(seed));
