@@ -19,7 +19,8 @@ The vCPUs seem to be hyperthreads: the same test costs about half as much again 
 Tests in virtual time are a third of the CPU, and cannot fail for standing still. They run under `SCHED_IDLE`, which gives way at once. Tests that wait for threads do
 not, since a thread that starves while it holds a lock would time them out.
 
-**The mark of 12 minutes is missed.** With every core busy, the same work takes about 19,000 CPU-seconds, so only less work will gain more. The longest stories are `ReleaseTest` (646 s, with two builds)
+**Whether it meets the mark of 12 minutes depends on the host.** On one, with every core busy, the same work took about 19,000 CPU-seconds and 15 minutes. On another it took 14,000 and 706 s with the packages' installation,
+and 619 s without, once the queue had that host's times and 240 more tests. Only less work will gain more. A profile of the random trials is flat, with no method over 3%. The longest stories are `ReleaseTest` (646 s, with two builds)
 and one method of `SuccessionTest` (559 s); the random trials take an eighth of the CPU. Compiling could also overlap the first drill.
 
 `OriginOverloadTest.aQueueThatTheCapExplains...` failed once on four cores of its own: 2 of its 100 requests were turned away. By reading, they must be out within 0.8 s, of which it pauses for 0.5.
