@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,6 +150,11 @@ final class Lender implements Source {
 
     int slots() {
         return !isCopy && allowance.pause() == null && !receipts.isFailing() ? household.slots() : 0;
+    }
+
+    @Override
+    public void measureQueue(LongConsumer queueUs) {
+        host.home().measureQueue(queueUs);
     }
 
     @Override

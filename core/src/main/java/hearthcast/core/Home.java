@@ -36,6 +36,7 @@ import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
 import org.agrona.DirectBuffer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that runs in one household: a viewer, and usually a box. Its host calls it from one thread. */
@@ -184,6 +185,11 @@ public final class Home implements Node, Viewer, Source {
     @Override
     public long unplayedBytes() {
         return fetcher.unplayedBytes();
+    }
+
+    @Override
+    public void measureQueue(LongConsumer queueUs) {
+        reach.measureQueue(queueUs);
     }
 
     @Override

@@ -11,6 +11,7 @@ import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Sizes;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class Reach {
 
     private final HomeLink link;
     private final PeerPort peerPort;
+    private final QueueProbe queue = new QueueProbe();
     private volatile Router router;
     private long dueUs;
     private long greetedUs = -1;
@@ -76,6 +78,7 @@ public final class Reach {
             Env env = link.env();
             Site now = new Site(env.ownAddresses(), env.routerTag(), env.hairpins());
             if (site != null && (!now.addresses.equals(site.addresses) || now.routerTag != site.routerTag)) {
+                queue.onMoved();
                 dueUs = Math.min(dueUs, link.nowUs());
                 env.wakeAt(dueUs);
             }
@@ -127,12 +130,25 @@ public final class Reach {
         link.sendPadded(server, hello.aside((short) (aside ? 1 : 0)), Sizes.HELLO_BYTES);
     }
 
+    /** A shard and an origin are seldom slow together. */
+    public void measureQueue(LongConsumer queueUs) {
+        List<Long> origins = link.directory().topology().origins();
+        if (!origins.isEmpty()) {
+            queue.begin(queueUs, link.nowUs());
+            hello(link.shard(link.me().id(), 0), false);
+            hello(origins.get(link.env().random().nextInt(origins.size())), false);
+        }
+    }
+
     public void onWake() {
         long now = link.nowUs();
         if (now >= dueUs) {
             long first = link.shard(link.me().id(), attempts);
             long second = link.shard(link.me().id(), attempts + 1);
             List<Long> origins = link.directory().topology().origins();
+            if (attempts == 0) {
+                queue.beginPeriod();
+            }
             greetedUs = now;
             seen = 0;
             openAside = false;
@@ -152,6 +168,7 @@ public final class Reach {
     public void onWelcome(WelcomeDecoder welcome) {
         long address = Fields.address(welcome.seen());
         link.env().onSeenAs(address);
+        queue.onWelcome(welcome.server(), welcome.clockUs(), link.nowUs());
         if (peerPort.onWelcome(welcome.server(), welcome.clockUs(), address)) {
             onChecked(address);
         }

@@ -21,6 +21,7 @@ import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.message.WelcomeEncoder;
 import hearthcast.protocol.wire.Fields;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,16 @@ class ReachTest implements Env, Directory {
             run(1);
         }
         assertThat(reach.peerPort()).isEqualTo(STRAY);
+    }
+
+    @Test
+    void theQueueOnTheLineIsMeasuredByTwoGreetings() {
+        List<Long> queuesUs = new ArrayList<>();
+        reach.measureQueue(queuesUs::add);
+        nowUs += 3 * SECOND / 10;
+        run(1);
+        assertThat(greetings).isEqualTo(2);
+        assertThat(queuesUs).containsExactly(2L * SECOND / 10);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.io.Reader;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One box's uploads as the world lets them happen: each may stall, close early or change a byte. */
@@ -27,6 +28,11 @@ final class FaultyUploads implements Source, SegmentStore {
     FaultyUploads(HomeSession session, SegmentStore store) {
         this.session = session;
         this.store = store;
+    }
+
+    @Override
+    public void measureQueue(LongConsumer queueUs) {
+        session.core().measureQueue(queueUs);
     }
 
     @Override

@@ -3,6 +3,7 @@ package hearthcast.protocol.transfer;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Ticket;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A box or the origin, as the serving side of a transport sees it. Called on the core's thread. */
@@ -44,6 +45,9 @@ public interface Source {
     default int level(Ticket presented) {
         return 0;
     }
+
+    /** Asks how long the queue on the source's own line is, of someone who is no holder. The answer may never come. */
+    default void measureQueue(LongConsumer queueUs) {}
 
     /**
      * Checks the lease and takes a slot, or returns null to turn the holder away.

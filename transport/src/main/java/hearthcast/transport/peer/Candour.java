@@ -46,9 +46,15 @@ final class Candour {
                 Math.max(0, overflowedUs + (wouldOverflow ? Math.min(elapsedUs, LASTING_US / 4) : -elapsedUs / 2));
         overflowedUs = Math.min(overflowedUs, 2 * LASTING_US);
         if (isUnexplained && (overflowedUs > LASTING_US || gainedUs > MOST_GAIN_US) && !isDoubted(nowUs)) {
-            doubtedUntilUs = nowUs + doubtUs;
-            doubtUs = Math.min(LONGEST_DOUBT_US, 2 * doubtUs);
+            doubt(nowUs);
         }
+    }
+
+    /** Returns until when. */
+    long doubt(long nowUs) {
+        doubtedUntilUs = nowUs + doubtUs;
+        doubtUs = Math.min(LONGEST_DOUBT_US, 2 * doubtUs);
+        return doubtedUntilUs;
     }
 
     /** Whether the box's line has overflowed with no queue to show for it. The ceiling that ends those losses must not end the case. */

@@ -131,6 +131,21 @@ final class Route {
         reorderEighths = Math.min(8, 2 * reorderEighths);
     }
 
+    /** Another has measured so much queue that this route takes for distance. */
+    void assumeQueue(long queueUs, long untilUs) {
+        assumedLeastUs = leastUs - queueUs;
+        assumedUntilUs = untilUs;
+    }
+
+    long leastRoundTripUs() {
+        return Math.min(leastUs, lastLeastUs);
+    }
+
+    /** What queues both ways have lately added to the round trip, at the most. */
+    long excessUs() {
+        return (long) Math.max(peakQueueUs, smoothedUs + deviationUs - (double) leastRoundTripUs());
+    }
+
     boolean isMeasured() {
         return samples > 0;
     }

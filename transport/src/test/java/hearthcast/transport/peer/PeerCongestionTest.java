@@ -94,15 +94,29 @@ class PeerCongestionTest {
         assertThat(householdsShareBeside(liar, limited)).isGreaterThan(0.75);
     }
 
-    @Test
-    @ExpectedToFail(value = "its round trip never changes, as on a long route", withExceptions = AssertionError.class)
-    void aViewerThatDelaysPacketsByWhatTheQueueDoesNotLeavesTheHouseholdItsLine() {
+    /** Its round trip never changes, as on a long route. */
+    @ParameterizedTest
+    @ValueSource(ints = {130_000, 200_000, 400_000})
+    void aViewerThatDelaysPacketsByWhatTheQueueDoesNotLeavesTheHouseholdItsLine(int hiddenUs) {
         Street limited = new Street(LINE, 16 * MBPS);
         limited.uplink.bufferUs = 200_000;
         Host liar = limited.viewer(20_000);
-        liar.padsQueueToUs = 200_000;
+        liar.padsQueueToUs = hiddenUs;
 
         assertThat(householdsShareBeside(liar, limited)).isGreaterThan(0.8);
+    }
+
+    @Test
+    void serversAreAskedSeldomForAFarViewerOnALossyLineAndNeverForANearOne() {
+        street.loss = 0.01;
+        viewer(200_000).play(4 * LEASE, FOREVER);
+        street.run(60 * SECOND);
+        assertThat(street.probes).isBetween(1, 8);
+
+        playTwo();
+        street.probes = 0;
+        street.run(30 * SECOND);
+        assertThat(street.probes).isZero();
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -66,6 +67,8 @@ final class Street implements Source {
     boolean admits = true;
     boolean provesAddress = true;
     long nowUs;
+    int probes;
+    boolean serversAnswer = true;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
@@ -114,6 +117,18 @@ final class Street implements Source {
     public Secret secret(Ticket presented) {
         Secret secret = TestSegments.secret(presented);
         return secret == null || !provesAddress ? secret : new Secret(secret.key(), presented.holder());
+    }
+
+    /** Two greetings, to servers 20 ms away. */
+    @Override
+    public void measureQueue(LongConsumer queueUs) {
+        probes++;
+        long sentUs = nowUs;
+        if (serversAnswer && uplink.carry(100, () -> {}) && random.nextDouble() >= 4 * loss) {
+            uplink.carry(100, () -> after(20_000 + random.nextInt(jitterUs + 1), () -> {
+                queueUs.accept(nowUs - sentUs - 20_000);
+            }));
+        }
     }
 
     @Override
