@@ -10,7 +10,7 @@ The box's own clock shows the whole round trip, but not which way the queue is o
 | Option | Against it |
 |---|---|
 | Floor the delay at the excess round trip, less 15 ms | A 200 ms queue on the way back holds the box at its least rate, for every honest viewer with a full uplink. Not built. |
-| Ask a server for a second opinion | Datagrams to schedulers for every dispute. Not built. |
+| Ask a server for a second opinion | Datagrams to schedulers for every dispute. Built later, [for far routes only](#a-second-opinion). |
 | Pause, and see whether the round trip falls | The other upload's sawtooth falls as far. Not built. |
 | Doubt at the first heavy loss with unexplained delay, for ten minutes | A burst of lost pulls looked like loss, and one honest viewer got nothing from then on |
 | The same after a second of unbroken heavy loss | The box's own answer to loss breaks the second: a perfect liar left the household 4% |
@@ -58,3 +58,22 @@ I expected the first two to do, and they gained nothing: the ceiling is back up 
 
 Believing near routes over far ones was not built. A near viewer with a full downlink would then hold the whole box back, and the liar need only be alone.
 What holds is the household's limit, and that a liar hides no more queue than it adds delay: `oneThatDelaysPacketsIsStillHeld...`.
+
+## A second opinion
+
+Nothing that the liar touches can show the queue, so the box asks someone else. A `Hello` is already an echo. It is sent only on a loss while no busy route is nearer than 60 ms, to a shard and an origin,
+and the lesser delay counts, since either may be slow by itself. What that shows beyond a route's own excess is assumed to stand on the route for a doubt's time. The assumption is the one that a new route already took from older ones,
+so it ends by itself if the route's least round trip falls.
+
+In virtual time, as above, over 60 s. The runs with a liar draw nothing at random.
+
+| | A liar hides 130 ms | 200 | 400 | An honest viewer at 200 ms with 0.1% of loss, by seed | With 1% |
+|---|--:|--:|--:|---|---|
+| No server answers | 79% | 42% | 48% | 93, 98, 98% | 93, 93, 93% |
+| Servers answer | 98% | 97% | 92% | 90, 90, 95, 97, 95, 93% | 92, 93, 93, 90, 97, 97% |
+| Questions in the minute | 1 | 2 | 3 | 6 | 7 |
+
+No honest viewer was doubted in 24 runs, half of them with jitter and a household's upload. So their differences come from the questions' drawing on the same random numbers.
+I first asked only when the routes admitted to no queue. A liar that hid 130 ms of 200 then was never asked about.
+
+It has not run on real processes. Those runs also showed that a viewer at 200 ms gets only a quarter to a half of the limit in the minute after a household's upload, at 0.1% of loss, with or without this. That is not traced.

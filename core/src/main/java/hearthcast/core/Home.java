@@ -35,8 +35,8 @@ import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
-import org.agrona.DirectBuffer;
 import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that runs in one household: a viewer, and usually a box. Its host calls it from one thread. */

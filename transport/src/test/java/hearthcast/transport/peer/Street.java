@@ -125,9 +125,11 @@ final class Street implements Source {
         probes++;
         long sentUs = nowUs;
         if (serversAnswer && uplink.carry(100, () -> {}) && random.nextDouble() >= 4 * loss) {
-            uplink.carry(100, () -> after(20_000 + random.nextInt(jitterUs + 1), () -> {
-                queueUs.accept(nowUs - sentUs - 20_000);
-            }));
+            uplink.carry(
+                    100,
+                    () -> after(20_000 + random.nextInt(jitterUs + 1), () -> {
+                        queueUs.accept(nowUs - sentUs - 20_000);
+                    }));
         }
     }
 
