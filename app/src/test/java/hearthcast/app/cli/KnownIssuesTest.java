@@ -33,7 +33,7 @@ class KnownIssuesTest {
             }
         }
 
-        assertThat(TEST.matcher(section())
+        assertThat(TEST.matcher(Manual.read(Path.of("README.md")))
                         .results()
                         .map(link -> Path.of(link.group(1)))
                         .distinct())
