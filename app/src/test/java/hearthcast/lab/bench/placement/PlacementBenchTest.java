@@ -36,7 +36,7 @@ class PlacementBenchTest {
         PlacementTally own = new PlacementTally();
         TrialWindow window = new TrialWindow(0, 0, 1, 0, TrialWindow.NEVER, 1);
         IntStream.range(0, 90).forEach(_ -> own.onAnswered(window, 0, 1_000));
-        own.onCovered(window, 0, 900);
+        own.onCovered(window, 0, 990);
         own.onCovered(window, 1, 5);
         own.expect(Time.DECISION, 1_000);
         own.add(Count.WRONG_TIME, 2);

@@ -6,8 +6,9 @@ import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.Outcome;
 import hearthcast.protocol.message.ReviewEncoder;
 import hearthcast.protocol.wire.Sizes;
+import org.jspecify.annotations.Nullable;
 
-/** A home that asks for boxes: a viewer, or a box that relays or copies. Shards are places in the region. */
+/** A home as it asks for one pool: for a viewer, or for a box that relays or copies. Shards are places in the region. */
 final class AskingHome {
     /** A first guess at the round trip, and how long the product doubts a shard that was overdue or is said to be down. */
     private static final int FIRST_GUESS_US = 9_000;
@@ -19,6 +20,10 @@ final class AskingHome {
     private static final int NOTE_LONGS = 3;
 
     final RoundTrip roundTrip = new RoundTrip(FIRST_GUESS_US);
+
+    /** Null for a box. */
+    @Nullable
+    BenchViewer owner;
 
     long id;
     int socket;

@@ -15,8 +15,9 @@ enum Count {
     PROBES,
     ANNOUNCEMENTS,
 
-    /** Homes' polls for the directory. */
+    /** Homes' polls for the directory, their look-ups of titles, and those of either that failed. */
     POLLS,
+    LOOK_UPS,
     POLLS_FAILED,
 
     /** Answers that left a viewer without sources. */

@@ -1,15 +1,17 @@
 package hearthcast.lab.bench.placement;
 
+import java.util.List;
+
 /**
  * What the scheduler is sent. Runs, changes of title, beats and relays follow from the protocol. The rest is given here
- * for each request, so that the datagrams add up to the simulator's; see docs/internals/benchmarks.md.
+ * for each request, so that the datagrams add up to the simulator's; see journal/load-generator.md.
  */
 public enum Mix {
     /** Asks alone, each for one box. Boxes need no notice, and are silent during a trial. */
     BARE(0, 1, 0, 0, 0),
     /** An ordinary evening on which every home has a public address. */
     FULL(0, 7, 0.001, 0, 0.05),
-    /** The same behind routers, with a live stream. */
+    /** The same behind routers, with separate sound and a live stream. */
     HOMES(0.2, 7, 0.02, 0.008, 0.055);
 
     /** The share of the viewers who watch the live stream. */
@@ -33,5 +35,18 @@ public enum Mix {
         this.topUps = topUps;
         this.copies = copies;
         this.beats = beats;
+    }
+
+    /** The tracks for each of which a viewer has a pool, with the picture's first. */
+    List<Integer> pooledTracks(boolean isLive) {
+        if (this != HOMES) {
+            return List.of(0);
+        }
+        return isLive ? List.of(0, BenchCatalog.SOUND, BenchCatalog.INDEX) : List.of(0, BenchCatalog.SOUND);
+    }
+
+    double poolsPerViewer() {
+        return live * pooledTracks(true).size()
+                + (1 - live) * pooledTracks(false).size();
     }
 }

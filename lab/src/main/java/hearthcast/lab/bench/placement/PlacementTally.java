@@ -56,16 +56,15 @@ final class PlacementTally {
         times(time).recordValueWithCount(Math.clamp(us, 0, MOST_US), count);
     }
 
-    /** Counts requests that were due then, and had a run already. */
+    /** Counts requests that were due then, and have their sources. */
     void onCovered(TrialWindow window, long dueUs, long requests) {
         for (int span = 0; span < decided.length; span++) {
             decided[span] += requests * window.within(TrialWindow.SPANS.get(span), dueUs);
         }
     }
 
-    /** Counts and times a request that had to ask. */
+    /** Times an ask that has brought sources. */
     void onAnswered(TrialWindow window, long dueUs, long tookUs) {
-        onCovered(window, dueUs, 1);
         for (int span = 0; span < decided.length; span++) {
             record(TrialWindow.SPANS.get(span), tookUs, window.within(TrialWindow.SPANS.get(span), dueUs));
         }

@@ -57,6 +57,7 @@ final class Summary {
         result.put("probes_per_s", tally.get(Count.PROBES) / seconds);
         result.put("announcements_per_s", tally.get(Count.ANNOUNCEMENTS) / seconds);
         result.put("polls_per_s", tally.get(Count.POLLS) / seconds);
+        result.put("look_ups_per_s", tally.get(Count.LOOK_UPS) / seconds);
         result.put("polls_failed", tally.get(Count.POLLS_FAILED));
         result.put("copy_asks_per_s", tally.get(Count.COPY_ASKS) / seconds);
         result.put("notices_per_decision", ratio(tally.get(Count.NOTICES), decided));
