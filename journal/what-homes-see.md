@@ -74,6 +74,22 @@ One origin of three had a tenth of the line that its homes needed. Before, 16 an
 The mark of 2% downgraded was missed, with 4% and 16%, at a load of 227 on 32 cores. Those downgrades fell on 18 of the 24 homes, after all had left the slow origin.
 A second run, at a load of 130 to 220, downgraded 2 of 618 and refused 1, so it missed too. With a third of the line, at a load of up to 590, 5 of 863 were refused and half were downgraded. None ran on a quiet machine.
 
+## A way that loses large packets
+
+Homes connected, so every origin counted uploads and bytes, and all alike. Nothing bore out the complaints of one or two networks. An origin's counts said what it had sent, and none said what had arrived.
+
+| Count | Verdict |
+|---|---|
+| The share of bytes that were never acknowledged | A liar who acknowledges nothing sets it as high as he likes. |
+| Acknowledged bytes | Small answers get through, and so do the first packets where a middlebox cuts in later. |
+| **Uploads of more than a packet that were acknowledged whole** | No liar can lower it. Complaints are borne out if it has stood still for 30 s while some upload was lost. |
+
+An upload is lost if its connection ends after a timeout with nothing acknowledged since. So a line that is only thin loses none, and nor does an origin of 0.6.0, which has neither count.
+Both come from the `TCP_INFO` that the cap already reads, and from one more reading when a connection ends in mid-upload.
+The same counts bear out refusals, since a home that gets an upload's first bytes says that the origin has served it. One home that still gets its uploads hides the fault, until three networks complain.
+
+`explain --homes` once listed a playing home by a word that was 141 s old. Each scheduler named its own worst, so one to which a home had since said that it was well named nothing. Now all are asked again about those that any has named.
+
 ## The floating address
 
 The source was chosen once, at the start. Looking again every second would mend that trigger, but not a cloud's NAT to a second private address, which no setting names.

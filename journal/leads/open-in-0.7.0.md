@@ -9,7 +9,7 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 |---|---|
 | The delivery core | One seed of `crowd-close` refused 25 in 100,000, and one of `six-matches` 241. Random seed 1000000110 does not get its top rung back. |
 | Parts of DASH | Shaka Player stood for over 20 s after a takeover on another encoder. |
-| Viewing figures | In one independent trial a bad ISP did not show within 45 s; its buffers may not have run dry. `explain --homes` listed a playing home by a report 141 s old. |
+| Viewing figures | In one independent trial a bad ISP did not show within 45 s; its buffers may not have run dry. |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
 | | One run got 503 for ten segments with the origin dead, which 0.6.0 played. It held with `--preheat`. Not traced. |
 | Pages | The publisher holds the whole event: 526 MB and 5.7 s of CPU an update at 259,000 segments, under load. That has since fallen by about 30%, and still grows with the event. An MPD without a depth no longer slides. |

@@ -23,14 +23,11 @@ import hearthcast.server.control.FleetHealth;
 import hearthcast.server.viewing.Diary;
 import hearthcast.server.viewing.ViewRow;
 import hearthcast.server.viewing.ViewingDesk;
+import hearthcast.server.viewing.WorstHomes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,7 +72,7 @@ public final class ExplainCommand extends OperatorCommand {
             } else if (box != null) {
                 explainBox(client, listing, box, AccountFiles.of(cluster));
                 explainHome(client, listing, box, viewing);
-            } else if (!listWorstHomes(client, listing, "")) {
+            } else if (!listWorstHomes(client, listing, null)) {
                 say("No home has lately told of a stall, a refusal or a lower rung.");
             }
         }
@@ -108,16 +105,17 @@ public final class ExplainCommand extends OperatorCommand {
                     .forEach(line -> say("  " + line));
         }
         ViewingSummary.ofTitle(title.name(), viewing).forEach(this::say);
-        listWorstHomes(client, listing, "?title=" + AdminClient.encode(title.name()));
+        listWorstHomes(client, listing, title.name());
     }
 
     /** Returns whether there are any. */
-    private boolean listWorstHomes(AdminClient client, Listing listing, String query) {
-        List<Diary> worst = diaries(client, listing, ViewingDesk.WORST_HOMES + query).stream()
-                .filter(diary -> diary.trouble() > 0)
-                .sorted(Comparator.comparingDouble(Diary::trouble).reversed())
-                .limit(ViewingDesk.MOST_WORST_HOMES)
-                .toList();
+    private boolean listWorstHomes(AdminClient client, Listing listing, @Nullable String title) {
+        String path = ViewingDesk.WORST_HOMES + (title == null ? "" : "?title=" + AdminClient.encode(title));
+        ServerSurvey<Diary[]> nominated = ServerSurvey.of(client, schedulers(listing), TIMEOUT, path, Diary[].class);
+        List<Diary> worst = WorstHomes.among(
+                diaries(nominated),
+                homes -> diariesOf(client, List.copyOf(nominated.answers().keySet()), homes),
+                diary -> diary.isOf(title, id -> ViewingDesk.nameOf(id, listing)));
         if (!worst.isEmpty()) {
             say("The homes that fare worst, by their own word on their latest two minutes:");
             ViewingSummary.ofHomes(worst, listing).forEach(this::say);
@@ -126,28 +124,32 @@ public final class ExplainCommand extends OperatorCommand {
     }
 
     private void explainHome(AdminClient client, Listing listing, long id, List<ViewRow> viewing) {
-        diaries(client, listing, ViewingDesk.HOME + "?id=" + id).stream()
+        WorstHomes.newest(diariesOf(client, schedulers(listing), List.of(id)))
                 .findFirst()
                 .map(diary -> ViewingSummary.ofHome(diary, viewing, listing))
                 .orElse(List.of("It has told of no viewing in the last ten minutes. Homes before 0.7.0 never do."))
                 .forEach(this::say);
     }
 
-    /** The newest of each home. One that is cut off from its own region's schedulers tells any other. */
-    private Collection<Diary> diaries(AdminClient client, Listing listing, String path) {
-        List<Server> schedulers = listing.settings().spec().regions().stream()
+    /** A home that is cut off from its own region's schedulers tells any other. */
+    private static List<Server> schedulers(Listing listing) {
+        return listing.settings().spec().regions().stream()
                 .flatMap(region -> region.schedulers().stream())
                 .toList();
-        ServerSurvey<Diary[]> survey = ServerSurvey.of(client, schedulers, TIMEOUT, path, Diary[].class);
-        if (!survey.failures().isEmpty()) {
+    }
+
+    private List<Diary> diariesOf(AdminClient client, List<Server> schedulers, List<Long> homes) {
+        return diaries(ServerSurvey.of(
+                schedulers, one -> client.withTimeout(TIMEOUT).post(one, ViewingDesk.HOMES, homes, Diary[].class)));
+    }
+
+    private List<Diary> diaries(ServerSurvey<Diary[]> survey) {
+        int silent = survey.failures().size();
+        if (silent > 0) {
             say("What homes told %d of the %d schedulers is missing."
-                    .formatted(survey.failures().size(), schedulers.size()));
+                    .formatted(silent, silent + survey.answers().size()));
         }
-        return survey.answers().values().stream()
-                .flatMap(Arrays::stream)
-                .collect(Collectors.toMap(
-                        Diary::home, diary -> diary, BinaryOperator.minBy(Comparator.comparingLong(Diary::ageMs))))
-                .values();
+        return survey.answers().values().stream().flatMap(Arrays::stream).toList();
     }
 
     private void explainBox(AdminClient client, Listing listing, long id, AccountFiles accounts) throws IOException {

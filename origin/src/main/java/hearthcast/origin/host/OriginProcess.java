@@ -389,6 +389,12 @@ public final class OriginProcess implements AutoCloseable {
                 () -> Math.min(ableBytesPerS, share()));
         metrics.counter(
                 "origin_leases_shed", "Leases turned away because the machine was behind.", uploaders::turnedAway);
+        metrics.counter(
+                "origin_uploads_delivered",
+                "Uploads of more than a packet that homes acknowledged whole.",
+                uploaders::delivered);
+        metrics.counter(
+                "origin_uploads_lost", "Uploads that ended while their packets went unacknowledged.", uploaders::lost);
         metrics.counter("origin_segments_missing", "Leased segments that could be had nowhere.", reads::failedReads);
         metrics.gauge(
                 "origin_segments_lacking",

@@ -24,6 +24,8 @@ public record Failing(String name, Cause cause, String port, double share) {
         HELD_BACK(
                 "could not fetch from %s, so other origins have its share; check firewalls and routes, and restart it to try it at once"),
         SLOW("get far less from %s than from other origins, and keep away; check its line and its host"),
+        UPLOADS_LOST(
+                "connect to %s, but what it sends does not arrive; check the way to them for a smaller MTU, and that ICMP gets back"),
         ANSWERS_LOST(
                 "get no answer at %s, though it answers them; check firewalls and address translation on the way back"),
         SENDS_FAIL("get no answer at %s, since its host will not send datagrams; check its own firewall and routes"),
@@ -31,6 +33,8 @@ public record Failing(String name, Cause cause, String port, double share) {
         OVER_CAP(
                 "get no answer at %s, since the cap leaves no room for its answers; raise the cap, or check that it reaches the origins by UDP"),
         CAP_FULL("are refused: boxes cannot send it, and central is at its cap"),
+        UNDELIVERED(
+                "are refused: boxes cannot send it, and what origins send does not arrive; check the way from them"),
         REFUSED("are refused, though central has room");
 
         private final String words;
@@ -70,7 +74,7 @@ public record Failing(String name, Cause cause, String port, double share) {
     }
 
     public boolean isOfViewers() {
-        return cause == Cause.CAP_FULL || cause == Cause.REFUSED;
+        return cause == Cause.CAP_FULL || cause == Cause.UNDELIVERED || cause == Cause.REFUSED;
     }
 
     /** For beside its name. */

@@ -90,13 +90,14 @@ final class OwnCounts {
     boolean bearOut(Post post, List<Server> origins) {
         List<Server> servers = post.servers();
         return switch (post.service()) {
-            case PLAY -> isCapFull(servers) || rate(servers, SHORT_MS, "origin_leases_shed") > 0;
+            case PLAY -> isCapFull(servers) || rate(servers, SHORT_MS, "origin_leases_shed") > 0 || losesAll(servers);
             case SHARD -> now(servers, "scheduler_boxes", Integer.toString(post.shard())) == 0;
             case ENROLMENT -> true;
             case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0;
             case LEDGER ->
                 receiptsWait(servers) || isOverCap(post) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
-            case ORIGIN -> hasHadShare(servers.getFirst()) && isIdle(servers.getFirst(), origins);
+            case ORIGIN ->
+                hasHadShare(servers.getFirst()) && (isIdle(servers.getFirst(), origins) || losesAll(servers));
         };
     }
 
@@ -108,8 +109,9 @@ final class OwnCounts {
             return Cause.OVER_CAP;
         }
         return switch (post.service()) {
-            case PLAY -> isCapFull(servers) ? Cause.CAP_FULL : Cause.REFUSED;
-            case ORIGIN, DIRECTORY, ENROLMENT -> Cause.UNREACHABLE;
+            case PLAY -> isCapFull(servers) ? Cause.CAP_FULL : losesAll(servers) ? Cause.UNDELIVERED : Cause.REFUSED;
+            case ORIGIN -> losesAll(servers) ? Cause.UPLOADS_LOST : Cause.UNREACHABLE;
+            case DIRECTORY, ENROLMENT -> Cause.UNREACHABLE;
             case SHARD ->
                 ofDatagrams(
                         growth(servers, ServerSockets.UNSENT, "shard-" + shard),
@@ -170,6 +172,14 @@ final class OwnCounts {
     private boolean isIdle(Server origin, List<Server> origins) {
         return rate(List.of(origin), SHORT_MS, UPLOADS) == 0
                 || (isFarBehind(origin, origins, UPLOADS) && isFarBehind(origin, origins, SENT));
+    }
+
+    /**
+     * Whether they send, and nothing arrives. A liar can lose as many uploads as he likes, but cannot keep other homes' from being
+     * delivered. An origin that cannot tell counts none as lost.
+     */
+    private boolean losesAll(List<Server> origins) {
+        return growth(origins, "origin_uploads_lost") > 0 && rate(origins, LONG_MS, "origin_uploads_delivered") == 0;
     }
 
     private boolean isFarBehind(Server origin, List<Server> origins, String counter) {

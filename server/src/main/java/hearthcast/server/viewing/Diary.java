@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewTally;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One home's own word on its last few minutes. It says what a household watches, so only the admin token reads it.
@@ -24,6 +26,11 @@ public record Diary(long home, long ageMs, String isp, String release, List<Stin
     @JsonIgnore
     public boolean isInTrouble() {
         return trouble() >= Votes.NOTABLE_TROUBLE;
+    }
+
+    /** Whether it has lately watched this title. Null stands for any. */
+    public boolean isOf(@Nullable String title, IntFunction<@Nullable String> names) {
+        return title == null || latest().stream().anyMatch(minute -> title.equals(names.apply(minute.title())));
     }
 
     public List<Stint> latest() {

@@ -18,12 +18,13 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the samples of viewing that a scheduler's homes report, and answers control and the operator. Thread-safe. */
 public final class ViewingDesk {
-    /** With {@code ?id=HOME}, for none or one {@link Diary}. */
-    public static final String HOME = "/viewing/home";
+    /** Takes a list of homes, for the {@link Diary} of each that has one. */
+    public static final String HOMES = "/viewing/homes";
 
     /** For the diaries of those that fare worst, with {@code ?title=NAME} if only its viewers are wanted. */
     public static final String WORST_HOMES = "/viewing/worst-homes";
@@ -57,28 +58,35 @@ public final class ViewingDesk {
 
     public static ViewingDesk serve(
             AdminServer admin, Supplier<Listing> listing, Supplier<IspTable> isps, LongSupplier clockMs) {
-        Names names = new Names(
-                id -> {
-                    Title title = listing.get().catalog().title(id);
-                    return title == null ? null : title.name();
-                },
-                number -> {
-                    List<RegionSpec> regions = listing.get().settings().spec().regions();
-                    return number < regions.size() ? regions.get(number).name() : null;
-                });
+        Names names = new Names(id -> nameOf(id, listing.get()), number -> {
+            List<RegionSpec> regions = listing.get().settings().spec().regions();
+            return number < regions.size() ? regions.get(number).name() : null;
+        });
         ViewingDesk desk = new ViewingDesk(names, isps, clockMs);
         admin.route(
                 "POST",
                 COUNT,
                 Access.SERVER,
                 request -> AdminReply.json(desk.answer(Set.copyOf(List.of(request.json(Cohort[].class))))));
-        admin.route("GET", HOME, Access.ADMIN, request -> AdminReply.json(desk.diaryOf(request.number("id"))));
+        admin.route(
+                "POST",
+                HOMES,
+                Access.ADMIN,
+                request -> AdminReply.json(LongStream.of(request.json(long[].class))
+                        .mapToObj(desk::diaryOf)
+                        .flatMap(List::stream)
+                        .toList()));
         admin.route(
                 "GET",
                 WORST_HOMES,
                 Access.ADMIN,
                 request -> AdminReply.json(desk.worstHomes(request.optional("title"))));
         return desk;
+    }
+
+    public static @Nullable String nameOf(int id, Listing listing) {
+        Title title = listing.catalog().title(id);
+        return title == null ? null : title.name();
     }
 
     /** The address is the one that the report came from, over TCP. */
@@ -121,10 +129,6 @@ public final class ViewingDesk {
     }
 
     List<Diary> worstHomes(@Nullable String title) {
-        return diaries.worst(
-                diary -> title == null
-                        || diary.latest().stream().anyMatch(minute -> title.equals(names.titles.apply(minute.title()))),
-                MOST_WORST_HOMES,
-                clockMs.getAsLong());
+        return diaries.worst(diary -> diary.isOf(title, names.titles), MOST_WORST_HOMES, clockMs.getAsLong());
     }
 }

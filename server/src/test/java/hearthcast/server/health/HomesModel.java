@@ -96,7 +96,17 @@ final class HomesModel {
                     .min(Comparator.comparing((Subject one) -> avoidedUntilS.getOrDefault(one, 0L) > nowS)
                             .thenComparingLong(one -> Scatter.mix(id + Scatter.mix(one.server()))))
                     .orElseThrow(() -> new AssertionError("every origin is held back"));
-            if (!ask(origin, "origin_uploads")) {
+            if (losesUploads) {
+                count(serverOf(origin), "origin_uploads", 1);
+                count(serverOf(origin), "origin_uploads_lost", 1);
+                count(serverOf(origin), "origin_egress_bytes", SEGMENT_BYTES);
+                experience.onAsked(origin);
+                if (getsFirstBytes) {
+                    experience.onServed(origin);
+                }
+                askInTurn(Service.SHARD, id);
+                experience.onRefused();
+            } else if (!ask(origin, "origin_uploads")) {
                 avoidedUntilS.put(origin, nowS + 30);
                 askInTurn(Service.SHARD, id);
                 experience.onRefused();
@@ -123,6 +133,7 @@ final class HomesModel {
                 count(serverOf(subject), counter, 1);
                 if (subject.service() == Service.ORIGIN) {
                     count(serverOf(subject), "origin_egress_bytes", SEGMENT_BYTES);
+                    count(serverOf(subject), "origin_uploads_delivered", 1);
                 }
             }
             return gets(subject);
@@ -141,6 +152,8 @@ final class HomesModel {
     final Random random;
     final List<Household> homes = new ArrayList<>();
     BiPredicate<Household, Subject> isHidden = (_, _) -> false;
+    boolean losesUploads;
+    boolean getsFirstBytes;
     boolean takesConnections;
     boolean isCapFull;
     Judgement judgement = Judgement.NONE;

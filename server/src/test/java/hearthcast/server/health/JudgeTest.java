@@ -339,6 +339,41 @@ class JudgeTest {
         assertThat(names(model.judgement)).contains("origin-0", "origin-1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void aFewNetworksAreBelievedOfOriginsWhoseUploadsAllGoUnacknowledged(int networks, boolean getsFirstBytes) {
+        HomesModel model = new HomesModel(0, 2).withHomes(12, networks);
+        model.getsFirstBytes = getsFirstBytes;
+        model.run(30, JudgeTest::noAlarm);
+
+        model.losesUploads = true;
+        model.run(70);
+        model.run(60, judgement -> {
+            assertThat(judgement.findings()).extracting(Failing::cause).contains(Cause.UNDELIVERED);
+            assertThat(judgement.heldBack()).isEmpty();
+        });
+        assertThat(names(model.judgement)).hasSize(getsFirstBytes ? 1 : 3);
+
+        model.losesUploads = false;
+        model.run(10);
+        model.run(60, JudgeTest::noAlarm);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void liarsWhoOutvoteTheOthersAndAcknowledgeNothingRaiseNoAlarm(long seed) {
+        HomesModel model = new HomesModel(seed, 2).withHomes(40, 1);
+        model.run(30);
+        model.addLiars(1_000, LIARS_NETWORK, () -> lies(model));
+        model.homes.forEach(home -> home.saysNothing = true);
+
+        model.run(200, judgement -> {
+            model.spec.origins().forEach(origin -> model.count(origin, "origin_uploads_lost", 10_000));
+            assertThat(judgement.findings())
+                    .noneMatch(one -> one.isOfViewers() || one.name().startsWith("origin"));
+        });
+    }
+
     @Test
     void noServerIsAskedAnythingWhileHomesAreContentOrThereAreNone() {
         for (int homes : new int[] {0, 20}) {

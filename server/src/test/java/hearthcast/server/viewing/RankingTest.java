@@ -77,6 +77,26 @@ class RankingTest {
     }
 
     @Test
+    void aHomeThatHasMovedIsRankedByWhatItToldLast() {
+        ViewingFleet fleet = new ViewingFleet(2);
+        long cured = fleet.tell(0, 1, address(1, 1), "0.7.0", stint(5, 9_000));
+        long stalled = fleet.tell(0, 2, address(1, 2), "0.7.0", stint(5, 5_000));
+        fleet.nowMs += 141_000;
+        assertThat(fleet.tell(1, 1, address(1, 1), "0.7.0", stint(5, 0))).isEqualTo(cured);
+
+        List<Diary> worst = WorstHomes.among(
+                fleet.desks.stream()
+                        .flatMap(desk -> desk.worstHomes(null).stream())
+                        .toList(),
+                homes -> fleet.desks.stream()
+                        .flatMap(desk -> homes.stream().flatMap(home -> desk.diaryOf(home).stream()))
+                        .toList(),
+                _ -> true);
+
+        assertThat(worst).extracting(Diary::home).containsExactly(stalled);
+    }
+
+    @Test
     void theOnlyHomeOfADemoIsHeardButRaisesNoAlarmAndIsForgotten() {
         ViewingFleet fleet = new ViewingFleet(2);
         long home = fleet.tell(1, 1, address(200, 1), "<b>", stint(5, 5_000));

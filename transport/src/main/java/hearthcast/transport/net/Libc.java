@@ -20,7 +20,9 @@ final class Libc {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_INFO = 11;
 
-    // Places in struct tcp_info, which has had both since Linux 4.19.
+    // Places in struct tcp_info, which has had all since Linux 4.19.
+    private static final int RETRANSMITS = 2;
+    private static final int BYTES_ACKED = 120;
     private static final int DATA_SEGS_OUT = 156;
     private static final int BYTES_RETRANS = 208;
     private static final int TCP_INFO_BYTES = BYTES_RETRANS + Long.BYTES;
@@ -95,17 +97,22 @@ final class Libc {
         return ioctl(fd, SIOCOUTQNSD, result) ? result.getInt(0) : 0;
     }
 
-    /** What a TCP socket has sent beside its stream so far: its data packets' headers, and retransmissions. 0 if unknown. */
-    static long addedBytes(int fd, int headerBytes) {
+    static TcpCounts tcpCounts(int fd, int headerBytes) {
         ByteBuffer info = RESULT.get().putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
-        info.putInt(DATA_SEGS_OUT, 0).putLong(BYTES_RETRANS, 0);
+        info.put(RETRANSMITS, (byte) 0)
+                .putLong(BYTES_ACKED, 0)
+                .putInt(DATA_SEGS_OUT, 0)
+                .putLong(BYTES_RETRANS, 0);
         long at = BufferUtil.address(info);
         try {
             var _ = (int) GETSOCKOPT.invokeExact(fd, IPPROTO_TCP, TCP_INFO, at, at + TCP_INFO_BYTES);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }
-        return Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT)) * headerBytes + info.getLong(BYTES_RETRANS);
+        return new TcpCounts(
+                Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT)) * headerBytes + info.getLong(BYTES_RETRANS),
+                info.getLong(BYTES_ACKED),
+                info.get(RETRANSMITS) != 0);
     }
 
     /** How long ago the datagram that was read last arrived, by the calendar. The first call starts the stamping. */

@@ -29,6 +29,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     final Loop loop;
     final Channel channel;
+    private long writtenBytes;
 
     PacketConnection(Loop loop, Channel channel) {
         this.loop = loop;
@@ -69,6 +70,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (!channel.isActive()) {
             return;
         }
+        writtenBytes += length;
         // Straight from the array, which spares a copy. Netty waits for room for the rest, and finds any error.
         int sent = channel instanceof UnixChannel unix && queuedBytes() == 0
                 ? Libc.send(unix.fd().intValue(), bytes, length)
@@ -87,18 +89,25 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
                         : 0);
     }
 
-    /** See {@link Libc#addedBytes}. */
-    final long addedBytes() {
+    final TcpCounts counts() {
         if (!channel.isOpen() || !(channel instanceof UnixChannel unix)) {
-            return 0;
+            return TcpCounts.UNKNOWN;
         }
         boolean isIpv6 =
                 channel.remoteAddress() instanceof InetSocketAddress to && to.getAddress() instanceof Inet6Address;
-        return Libc.addedBytes(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
+        return Libc.tcpCounts(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
     }
+
+    final long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** The last moment at which {@link #counts} can be read. The other end's reset leads here too. */
+    void beforeDrop() {}
 
     final void drop() {
         if (channel.isRegistered()) {
+            beforeDrop();
             var _ = channel.close();
         }
     }

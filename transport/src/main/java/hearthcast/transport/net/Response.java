@@ -146,7 +146,7 @@ final class Response extends Flow implements UploadBytes.Listener {
         offered = false;
         if (bytes != null && bytes.isSpent()) {
             end();
-            holder.onAnswered();
+            holder.onWritten();
         } else {
             onMore();
             if (restIsMissing && !offered) {

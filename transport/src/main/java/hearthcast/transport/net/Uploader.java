@@ -23,6 +23,10 @@ final class Uploader {
     private static final long CHARGE_AGAIN_US = 1_000_000;
     private static final long SWEEP_EVERY_US = 1_000_000;
     private static final int LONGEST_REQUEST_BYTES = 256;
+    private static final long COUNTED = Long.MAX_VALUE;
+
+    /** A path that loses only large packets lets an upload of less than this through. */
+    private static final int LARGE_PACKET_BYTES = 1_500;
 
     /** An empty frame. It is not sealed, since whoever could forge it could as well reset the connection. */
     private static final byte[] BUSY = {0, 0};
@@ -102,6 +106,11 @@ final class Uploader {
         private long chargedBytes;
         private boolean chargesAgain;
 
+        /** Where in the stream the last upload began, until its fate has been counted. */
+        private long uncountedFrom = COUNTED;
+
+        private boolean isWritten;
+
         Holder(Channel channel) {
             super(turns.loop, channel);
         }
@@ -114,7 +123,11 @@ final class Uploader {
             Packet packet = Packet.read(frame, frame.capacity());
             if (packet == null || packet.kind() != PacketKind.OPEN || (answer != null && !answer.isOver())) {
                 drop();
-            } else if (all.turnsAway(turns, packet)) {
+                return;
+            }
+            // A home asks again on a connection only once it has had the whole answer.
+            onAcknowledged(writtenBytes());
+            if (all.turnsAway(turns, packet)) {
                 turnAway(false);
             } else {
                 serve(packet);
@@ -137,10 +150,33 @@ final class Uploader {
         }
 
         private void chargeAdded() {
-            long added = addedBytes() / all.headDivisor;
+            TcpCounts counts = counts();
+            onAcknowledged(counts.ackedBytes());
+            long added = counts.addedBytes() / all.headDivisor;
             if (added > chargedBytes) {
                 all.pacer.onAdded(added - chargedBytes);
                 chargedBytes = added;
+            }
+        }
+
+        private void onAcknowledged(long bytes) {
+            if (isWritten && bytes >= writtenBytes()) {
+                if (writtenBytes() - uncountedFrom > LARGE_PACKET_BYTES) {
+                    all.delivered.increment();
+                }
+                uncountedFrom = COUNTED;
+            }
+        }
+
+        @Override
+        void beforeDrop() {
+            if (uncountedFrom != COUNTED) {
+                TcpCounts counts = counts();
+                onAcknowledged(counts.ackedBytes());
+                if (counts.isStuck()) {
+                    all.lost.increment();
+                }
+                uncountedFrom = COUNTED;
             }
         }
 
@@ -151,6 +187,8 @@ final class Uploader {
                 return;
             }
             idle.remove(this);
+            uncountedFrom = writtenBytes();
+            isWritten = false;
             Response response = new Response(turns, this, keys, all.headDivisor);
             answer = response;
             response.start(all.source, all.store);
@@ -161,6 +199,11 @@ final class Uploader {
             onAnswered();
             answer = new Refusal(missing ? MISSING : BUSY);
             turns.offer(answer);
+        }
+
+        void onWritten() {
+            isWritten = true;
+            onAnswered();
         }
 
         void onAnswered() {

@@ -16,6 +16,8 @@ public final class Uploaders {
     final List<Uploader> uploaders;
 
     final Pacer pacer;
+    final LongAdder delivered = new LongAdder();
+    final LongAdder lost = new LongAdder();
     private final LongAdder tickets = new LongAdder();
     private final LongAdder turnedAway = new LongAdder();
     private int next;
@@ -49,6 +51,16 @@ public final class Uploaders {
     /** Requests turned away because the machine was behind. */
     public long turnedAway() {
         return turnedAway.sum();
+    }
+
+    /** Uploads of more than a packet, all of which the home's end acknowledged. */
+    public long delivered() {
+        return delivered.sum();
+    }
+
+    /** Uploads whose connections ended while they were {@link TcpCounts#isStuck}. Only Linux tells. */
+    public long lost() {
+        return lost.sum();
     }
 
     /** Only from the listener's thread. */

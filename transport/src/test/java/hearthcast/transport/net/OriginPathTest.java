@@ -65,6 +65,19 @@ class OriginPathTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void anUploadCountsAsDeliveredOnceIfItIsLargerThanAPacket(boolean epoll) throws Exception {
+        try (OriginRig rig = serving(epoll, FAST)) {
+            rig.segments.put(KEY + 1, segment(KEY + 1, 320));
+            for (long key : new long[] {KEY, KEY + 1, KEY, KEY + 1}) {
+                assertThat(rig.fetch(key, 0, 32).end()).isEqualTo(End.COMPLETE);
+            }
+            assertThat(rig.uploaders.delivered()).isEqualTo(2);
+            assertThat(rig.uploaders.lost()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void aHolderThatHasEnoughStopsTheSourceAndDoesNotKeepTheConnection(boolean epoll) throws Exception {
         try (OriginRig rig = serving(epoll, 1_000_000)) {
             OriginRig.Fetch fetch = rig.fetch(KEY, 3, 32);

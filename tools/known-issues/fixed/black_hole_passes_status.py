@@ -1,5 +1,5 @@
 """The way from the origins loses every packet of over 1,400 bytes, so homes connect and get no segment. They are all on one network.
-`status` should fail within 110 s, and passes. With `control` nothing is lost, and it should pass. Takes 3 minutes."""
+`status` should fail within 110 s. With `control` nothing is lost, and it should pass. Takes 3 minutes."""
 from cap_lib import *
 
 sh("ip link set lo mtu 1500 gso_max_segs 1")
