@@ -120,8 +120,8 @@ final class SourceOptions {
     boolean storedOpening;
 
     /**
-     * Brings DASH players to 3 to 5 s behind the encoder, from about 8. Off, since dash.js may freeze at an encoder's restart, and
-     * a source that rewrites a segment gets two contents played under one name. Turn it on for one packager, where the delay
+     * Brings DASH players to 3 to 5 s behind the encoder, from about 8. Off, since dash.js may freeze at an encoder's restart.
+     * Turn it on for one packager, where the delay
      * matters more than a reload. See journal/parts.md.
      */
     @Option(names = "--dash-parts", description = "Publishes a low-latency MPD's chunks as they are made.")

@@ -19,12 +19,6 @@ import java.util.stream.Stream;
 final class AutoPlaylists {
     private static final Pattern BANDWIDTH = Pattern.compile("(?<=[:,]\\s?(?:AVERAGE-)?BANDWIDTH=)[0-9]+");
 
-    /**
-     * Gives the stream's map a URL of its own. Its segments leave another rung's initialisation in the decoder, and Shaka Player
-     * would not load the top rung's again on moving there.
-     */
-    static final String OWN_MAP = "hearthcast-auto=map";
-
     private AutoPlaylists() {}
 
     /** @param ladder its top track, or -1 */
@@ -140,10 +134,10 @@ final class AutoPlaylists {
                 String uri = Objects.requireNonNullElse(line.uri(), "");
                 boolean isOurs = Uris.isPlainRelative(uri) && player.takesMixedRungs(isMp4);
                 if (isOurs && line.tag().equals("EXT-X-MAP")) {
-                    text.append(line.withUri(Uris.withQuery(uri, OWN_MAP)).text());
+                    text.append(line.withUri(Target.marked(uri, Target.OWN_MAP)).text());
                 } else {
                     boolean canBeSent = line.isUri() && !isRange && !(isMp4 && isEncrypted);
-                    text.append(isOurs && canBeSent ? automatic(uri) : line.text());
+                    text.append(isOurs && canBeSent ? Target.marked(renamed(uri), isMp4 ? Target.MP4 : Target.PLAIN) : line.text());
                 }
                 text.append('\n');
                 isRange &= !line.isUri();
@@ -159,8 +153,12 @@ final class AutoPlaylists {
                         bits -> new BigInteger(bits.group()).add(BigInteger.ONE).toString());
     }
 
-    /** The automatic stream's URI for a published one. */
+    /** The automatic stream's URI for a published playlist. */
     static String automatic(String line) {
+        return Target.marked(renamed(line), Target.PLAIN);
+    }
+
+    static String renamed(String line) {
         String uri = line.strip();
         int name = Uris.path(uri).lastIndexOf('/') + 1;
         return uri.substring(0, name) + Target.AUTO + uri.substring(name);

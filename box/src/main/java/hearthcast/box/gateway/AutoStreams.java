@@ -5,11 +5,11 @@ import hearthcast.client.Fetched;
 import hearthcast.client.index.Piece;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * that has come in time. So nothing is promised to its player, and the player need not be steered. Thread-safe; calls block.
  */
 final class AutoStreams {
-    private static final Pattern NEEDS_NO_MAP = Pattern.compile(".*\\.(m3u8|ts)");
-
     private final OpenTitles titles;
     private final Memory memory;
 
@@ -29,7 +27,7 @@ final class AutoStreams {
 
     Found find(Title title, Request request) throws Unavailable, InterruptedException {
         Target asked = request.target();
-        boolean isAuto = asked.isAuto() && !rungs(title, request).lists(asked.file());
+        boolean isAuto = asked.isSurelyAuto() || (asked.isAuto() && !isPublished(title, request));
         Target target = isAuto ? asked.published() : asked;
         Found found = titles.find(title, request.withTarget(target));
         if (found instanceof Found.Text(Document document, String query)) {
@@ -48,7 +46,7 @@ final class AutoStreams {
                     : found;
         }
         if (isAuto && found instanceof Found.Redirect redirect) {
-            return new Found.Redirect(redirect.status(), AutoPlaylists.automatic(redirect.location()));
+            return new Found.Redirect(redirect.status(), AutoPlaylists.renamed(redirect.location()));
         }
         return isAuto && found instanceof Found.File top && !top.pieces().isEmpty()
                 ? choose(top, target.file(), rungs(title, request), request)
@@ -56,42 +54,61 @@ final class AutoStreams {
     }
 
     /**
-     * What takes this file's place at a CDN, which has only the published ones. There an MP4's segment comes without its
-     * initialisation, so it has to be of the rung that the player got last. Call it for every request, and before it is answered.
+     * What takes this file's place at a CDN, which has only the published ones, or null if that cannot be told. There an MP4's
+     * segment comes without its initialisation, so it has to be of the rung that the player got last. Call it for every request,
+     * and before it is answered. It fetches nothing.
      */
+    @Nullable
     Target atCdn(Title title, Request request) {
         Target asked = request.target();
-        if (asked.isBare() || PartName.parse(asked.path()) != null) {
-            return asked;
+        if (PartName.parse(asked.path()) != null) {
+            return asked.isAuto() ? null : asked;
         }
         Mixture mixture = titles.open(title).mixture();
         Caller caller = Caller.of(request);
-        if (request.head().uri().contains(AutoPlaylists.OWN_MAP)) {
+        if (asked.auto().equals(Target.OWN_MAP)) {
             mixture.onMapAsked(caller);
         }
         Contents last = titles.open(title).lastIndex();
-        if (last == null) {
-            return asked.isAuto() && NEEDS_NO_MAP.matcher(asked.path()).matches() ? asked.published() : asked;
+        if (asked.isAuto() && asked.auto().equals(Target.PLAIN)) {
+            return asked.published();
+        } else if (last == null) {
+            return asked.isAuto() ? null : asked;
         }
         Rungs rungs = new Rungs(title, last.index());
-        boolean isAuto = asked.isAuto() && !rungs.lists(asked.file());
-        Target own = isAuto ? asked.published() : asked;
-        List<Piece> pieces = last.index().files().getOrDefault(own.file(), List.of());
-        if (pieces.isEmpty()) {
-            // Which rungs a segment in a page has cannot be read while the home is cut off.
-            boolean isPaged = isAuto && !last.index().playlists().containsKey(own.file());
-            return isPaged && mixture.hasLowerDecoder(caller) ? asked : own;
+        boolean isAuto = asked.isSurelyAuto() || (asked.isAuto() && !rungs.lists(asked.file()));
+        if (asked.isBare() || (isAuto && !asked.isSurelyAuto() && mayBePaged(asked, rungs))) {
+            return isAuto ? null : asked;
         }
-        if (title.track(pieces.getFirst().track()) == null) {
-            return own;
+        Target own = isAuto ? asked.published() : asked;
+        if (isAuto && mixture.hasLowerDecoder(caller)) {
+            rungs = titles.pages().withKept(rungs, page -> page.names().mayInclude(own.file()));
+        }
+        List<Piece> pieces = rungs.index().files().getOrDefault(own.file(), List.of());
+        if (pieces.isEmpty()) {
+            boolean isPaged = isAuto && !last.index().playlists().containsKey(own.file());
+            return isPaged && mixture.hasLowerDecoder(caller) ? null : own;
         }
         Piece piece = pieces.getFirst();
-        int track = mixture.decodable(caller, title.top(piece.track()), piece.track(), isAuto);
-        if (track == piece.track()) {
-            return own;
+        int track = title.track(piece.track()) == null
+                ? piece.track()
+                : mixture.decodable(caller, title.top(piece.track()), piece.track(), isAuto);
+        if (track == piece.track() || track == Track.NONE) {
+            return track == Track.NONE ? null : own;
         }
-        String lower = rungs.nameOf(SegmentKey.onTrack(piece.key(title.id()), track));
-        return lower == null || lower.contains("//") || !own.version().isEmpty() ? asked : own.withPath(lower);
+        long key = SegmentKey.onTrack(piece.key(title.id()), track);
+        String lower = titles.pages().withKept(rungs, page -> page.has(key)).nameOf(key);
+        return lower == null || lower.contains("//") || !own.version().isEmpty() ? null : own.withPath(lower);
+    }
+
+    private boolean isPublished(Title title, Request request) throws Unavailable, InterruptedException {
+        Rungs rungs = rungs(title, request);
+        String name = request.target().file();
+        return rungs.lists(name) || titles.pages().file(title, rungs.index(), name, null, request.patience()) != null;
+    }
+
+    private static boolean mayBePaged(Target target, Rungs rungs) {
+        return rungs.index().pages().files().stream().anyMatch(page -> page.names().mayInclude(target.file()));
     }
 
     /** A live ladder may stop being seamless. Its player then gets the top rung, and is steered off it like any other. */
@@ -128,18 +145,12 @@ final class AutoStreams {
             for (Piece part : map) {
                 initialization.writeBytes(top.playback().initialization(part, request, room));
             }
-            if (!map.isEmpty()) {
-                titles.open(known.title())
-                        .mixture()
-                        .onInitialized(
-                                Caller.of(request),
-                                known.title().top(piece.track()),
-                                piece.track(),
-                                pieces.getFirst().track());
-            }
             return new Found.Chosen(
                     new Found.File(top.playback(), top.contentType(), pieces, top.isLive()),
                     initialization.toByteArray(),
+                    titles.open(known.title())
+                            .mixture()
+                            .gift(Caller.of(request), known.title(), piece.track(), pieces.getFirst().track()),
                     new AtomicReference<>(best));
         }
     }

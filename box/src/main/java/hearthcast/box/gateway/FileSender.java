@@ -67,6 +67,7 @@ final class FileSender {
     private From from = From.CACHE;
     private boolean isChosen;
     private byte[] initialization = {};
+    private Mixture.@Nullable Gift gift;
     private @Nullable Fetched inHand;
 
     /** The next to be sent. */
@@ -101,6 +102,7 @@ final class FileSender {
         this(chosen.file(), request, reply, memory, counters, played);
         isChosen = true;
         initialization = chosen.initialization();
+        gift = chosen.gift();
         inHand = chosen.inHand().getAndSet(null);
     }
 
@@ -307,6 +309,9 @@ final class FileSender {
                 reply.start(HttpResponseStatus.OK, initialization.length + size);
             } else {
                 reply.start(range, size);
+            }
+            if (gift != null && initialization.length > 0 && !isHead()) {
+                gift.onBegun();
             }
             played.add(Played.Count.CACHE, initialization.length);
             for (int at = 0; at < initialization.length; at += Reply.SLICE_BYTES) {

@@ -1,6 +1,8 @@
 package hearthcast.box.gateway;
 
 import hearthcast.client.index.Piece;
+import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.Track;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +25,7 @@ final class Mixture {
     /** By top track, the furthest sequence that came from a lower one. */
     private final Map<Integer, Integer> lastLower = new HashMap<>();
 
-    /** The track of the stream that a player is on, and of the initialisation that it was last given there. */
+    /** The track of the stream that a player is on, and of the initialisation that it has there, if that is known. */
     private record Decoder(int stream, int track) {}
 
     private record Seat(Caller caller, int ladder) {}
@@ -50,11 +52,46 @@ final class Mixture {
         return shownBefore.get();
     }
 
-    synchronized void onInitialized(Caller caller, int ladder, int stream, int track) {
-        decoders.putLast(new Seat(caller, ladder), new Decoder(stream, track));
+    /** An initialisation on its way to a player. One that breaks off may or may not have reached the decoder. */
+    final class Gift implements AutoCloseable {
+        private final Seat seat;
+        private final Decoder given;
+        private boolean isInDoubt;
+
+        private Gift(Seat seat, Decoder given) {
+            this.seat = seat;
+            this.given = given;
+        }
+
+        /** It counts from its first byte, since the player's next request may come before word of the last. */
+        void onBegun() {
+            Decoder before = remember(seat, given);
+            isInDoubt = given.track != (before != null && before.stream == given.stream ? before.track : given.stream);
+        }
+
+        void onTaken() {
+            isInDoubt = false;
+        }
+
+        @Override
+        public void close() {
+            if (isInDoubt) {
+                var _ = remember(seat, new Decoder(given.stream, Track.NONE));
+            }
+        }
+    }
+
+    /** @param track the one whose initialisation this stream's player may be about to get */
+    Gift gift(Caller caller, Title title, int stream, int track) {
+        return new Gift(new Seat(caller, title.top(stream)), new Decoder(stream, track));
+    }
+
+    private synchronized @Nullable Decoder remember(Seat seat, Decoder decoder) {
+        Decoder before = decoders.putLast(seat, decoder);
         if (decoders.size() > MOST_REMEMBERED) {
             decoders.pollFirstEntry();
         }
+        return before;
     }
 
     /** It starts again, from the stream's own rung. */
@@ -69,8 +106,8 @@ final class Mixture {
     }
 
     /**
-     * The track whose segments a player can decode without another initialisation. One that has turned to another variant has
-     * loaded that one's.
+     * The track whose segments a player can decode without another initialisation, or {@link Track#NONE} if that cannot be told.
+     * One that has turned to another variant has loaded that one's.
      *
      * @param stream the track that it asks for
      */

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what a live index keeps in its {@link Pages}, and keeps the last that were used, packed. Thread-safe; calls block. */
@@ -77,11 +78,30 @@ final class PageReader {
                 }
             }
         }
+        return with(files, rungs);
+    }
+
+    /** The same index, with the files of those such pages that are at hand. */
+    Rungs withKept(Rungs rungs, Predicate<FilePage> isWanted) {
+        Map<String, List<Piece>> files = new HashMap<>();
+        for (FilePage page : rungs.index().pages().files()) {
+            byte[] packed = !page.sharesFiles() && isWanted.test(page) ? kept(page.id()) : null;
+            try {
+                files.putAll(packed == null ? Map.of() : FilePage.read(packed));
+            } catch (IOException _) {
+                // Whoever fetched it has been told.
+            }
+        }
+        return with(files, rungs);
+    }
+
+    private static Rungs with(Map<String, List<Piece>> files, Rungs rungs) {
         if (files.isEmpty()) {
             return rungs;
         }
+        TitleIndex index = rungs.index();
         files.putAll(index.files());
-        return new Rungs(title, index.with(index.playlists(), files, index.notes(), index.pages()));
+        return new Rungs(rungs.title(), index.with(index.playlists(), files, index.notes(), index.pages()));
     }
 
     /** {@link Rungs#initialization} for an index with pages. Null if it has none, or no playlist lists the segment. */
@@ -181,7 +201,7 @@ final class PageReader {
         return head.withPages(packed);
     }
 
-    private @Nullable List<Piece> file(
+    @Nullable List<Piece> file(
             Title title, TitleIndex index, String name, @Nullable String range, Patience patience)
             throws Unavailable, InterruptedException {
         List<Piece> inHead = index.files().get(name);

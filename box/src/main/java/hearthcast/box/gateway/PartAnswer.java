@@ -25,6 +25,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -114,11 +115,17 @@ final class PartAnswer {
         byte[] body = name.isAuto() && media.isEntry ? initialized(media, room) : media.bytes;
         describe(media);
         reply.start(HttpResponseStatus.OK, body.length);
-        if (request.method().equals(HttpMethod.GET)) {
-            played.add(Played.Count.CACHE, body.length - media.bytes.length);
-            write(body, media);
+        try (Mixture.Gift gift = opened.mixture().gift(Caller.of(request), title, name.track(), rung())) {
+            if (request.method().equals(HttpMethod.GET)) {
+                if (body.length > media.bytes.length) {
+                    gift.onBegun();
+                }
+                played.add(Played.Count.CACHE, body.length - media.bytes.length);
+                write(body, media);
+            }
+            reply.finish();
+            gift.onTaken();
         }
-        reply.finish();
         return true;
     }
 
@@ -149,22 +156,27 @@ final class PartAnswer {
                 : Track.segmentsOf(segment.firstTrack());
     }
 
-    /** If it fails after its first bytes, the connection is dropped before the last chunk, which HTTP reads as an error. */
+    /**
+     * Only the index says what a name's content is, so the answer ends once that agrees with what has been sent. Otherwise the
+     * connection is dropped before the last chunk, which HTTP reads as an error. The wait costs a player nothing, since no MPD
+     * names the next segment before that index either.
+     */
     private boolean sendSegment(Memory.Share room) throws IOException, InterruptedException, Unavailable {
         CRC32C sent = new CRC32C();
+        List<Long> keys = new ArrayList<>();
         Patience patience = request.patience();
-        for (int place = 0; ; place++) {
-            Media media = part(name.at(place), patience);
-            if (media == null) {
-                break;
-            }
+        for (Media media = part(name, patience);
+                media != null;
+                media = media.isLast ? null : part(name.at(keys.size()), patience)) {
             sendChunk(media);
             sent.update(media.bytes);
-            if (media.isLast) {
-                reply.finish();
-                return true;
-            }
+            keys.add(media.key);
             patience = new Patience();
+        }
+        awaitListing(patience);
+        if (areWholeFile(keys)) {
+            reply.finish();
+            return true;
         }
         Media whole = whole(patience, room);
         if (whole == null && !reply.isStarted()) {
@@ -178,6 +190,18 @@ final class PartAnswer {
                 new Media(whole.key, Arrays.copyOfRange(whole.bytes, at, whole.bytes.length), whole.from, false, true));
         reply.finish();
         return true;
+    }
+
+    /** Whether the publisher has found these very parts to be the file that was asked for. */
+    private boolean areWholeFile(List<Long> keys) throws Unavailable, InterruptedException {
+        Parted listed = parts.listed(name.track(), name.segment());
+        List<Piece> pieces = rungs().index().files().getOrDefault(request.target().file(), List.of());
+        return listed != null
+                && pieces.size() == 1
+                && pieces.getFirst().key(title.id()) == SegmentKey.of(title.id(), name.track(), name.segment())
+                && keys.equals(IntStream.range(0, listed.parts().size())
+                        .mapToObj(place -> parts.key(Track.partsOf(name.track()), listed.firstPart() + place))
+                        .toList());
     }
 
     private static boolean beginsWith(byte[] whole, int length, CRC32C sent) {

@@ -116,8 +116,8 @@ final class Responder {
                     Backups.steering(fallback != null && !titles.isOverloaded() && !titles.isRevoked()));
             return;
         }
-        Target published = fallback == null ? target : autoStreams.atCdn(title, request);
-        String elsewhere = fallback == null || titles.isReused(title, published) ? null : published.at(fallback);
+        Target published = fallback == null ? null : autoStreams.atCdn(title, request);
+        String elsewhere = fallback == null || published == null || titles.isReused(title, published) ? null : published.at(fallback);
         if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
             count(GatewayCounter.LEFT_OUT, 1);
             sendAway(elsewhere, title, request, reply);
@@ -178,8 +178,12 @@ final class Responder {
             }
             case Found.File file ->
                 new FileSender(file, request, reply, forSegments, this::count, pilot.played()).send();
-            case Found.Chosen chosen ->
-                new FileSender(chosen, request, reply, forSegments, this::count, pilot.played()).send();
+            case Found.Chosen chosen -> {
+                try (Mixture.Gift gift = chosen.gift()) {
+                    new FileSender(chosen, request, reply, forSegments, this::count, pilot.played()).send();
+                    gift.onTaken();
+                }
+            }
             case Found.Redirect(HttpResponseStatus status, String location) -> reply.redirect(status, location);
             case Found.Elsewhere(Title title, String location) -> {
                 count(GatewayCounter.CUT_OFF, 1);
@@ -195,7 +199,7 @@ final class Responder {
 
     private void sendAway(String location, Title title, Request request, Reply reply)
             throws IOException, InterruptedException {
-        long size = titles.knownSize(title, autoStreams.atCdn(title, request));
+        long size = titles.knownSize(title, Objects.requireNonNullElse(autoStreams.atCdn(title, request), request.target()));
         if (size < 0) {
             pilot.played().add(Count.HANDOVERS, 1);
         } else if (request.method().equals(HttpMethod.GET)) {

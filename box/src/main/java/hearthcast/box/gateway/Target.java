@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param programme the one that a live player tuned in to, or empty
  * @param start the one that the programme had then, or empty
  * @param version which of a live name's contents is meant, or empty
+ * @param auto what an automatic stream's playlist says of this URL: {@link #PLAIN}, {@link #MP4}, {@link #OWN_MAP} or nothing
  * @param token the viewer's own part of the query, safe to write into a playlist
  * @param waited how long the player has waited for this in earlier requests
  */
@@ -28,6 +29,7 @@ record Target(
         String programme,
         String start,
         String version,
+        String auto,
         String token,
         Duration waited) {
     static final String PROGRAMME = "hearthcast-programme";
@@ -38,6 +40,23 @@ record Target(
 
     /** Before a file's name, it makes the URL that of an {@linkplain AutoStreams automatic stream}. */
     static final String AUTO = "hearthcast-auto-";
+
+    private static final String AUTO_MARK = "hearthcast-auto";
+
+    /**
+     * The published file can stand in for it as it is. A package may have a name that begins as an automatic stream's does, and a
+     * gateway that is cut off may have no index to tell them apart.
+     */
+    static final String PLAIN = "plain";
+
+    /** A segment that brings its rung's initialisation, which no published file does. */
+    static final String MP4 = "mp4";
+
+    /**
+     * Gives an automatic stream's map a URL of its own. Its segments leave another rung's initialisation in the decoder, and Shaka
+     * Player would not load the top rung's again on moving there.
+     */
+    static final String OWN_MAP = "map";
 
     /** Stands for {@code &} in a BaseURL, whose text ffmpeg parses as XML a second time. */
     static final String AND = ";hearthcast;";
@@ -56,6 +75,7 @@ record Target(
         String programme = "";
         String start = "";
         String version = "";
+        String auto = "";
         Duration waited = Duration.ZERO;
         StringJoiner token = new StringJoiner("&");
         String query = uri.startsWith("?", rawPath.length()) ? uri.substring(rawPath.length() + 1) : "";
@@ -68,6 +88,8 @@ record Target(
                 programme = pair.substring(PROGRAMME.length() + 1);
             } else if (pair.startsWith(START + "=")) {
                 start = pair.substring(START.length() + 1);
+            } else if (pair.startsWith(AUTO_MARK + "=")) {
+                auto = pair.substring(AUTO_MARK.length() + 1);
             } else if (WAITED_PAIR.matcher(pair).matches()) {
                 waited = Duration.ofMillis(Long.parseLong(pair.substring(WAITED.length())));
             } else if (!pair.isEmpty() && !pair.startsWith("_HLS_") && !pair.startsWith("CMCD=")) {
@@ -81,18 +103,24 @@ record Target(
                 programme,
                 start,
                 version,
+                auto,
                 token.toString(),
                 waited);
     }
 
+    /** A URI that gives this as its {@link #auto}. */
+    static String marked(String uri, String auto) {
+        return Uris.withQuery(uri, pair(AUTO_MARK, auto));
+    }
+
     /** The same thing, for a player that stays with this programme. */
     Target in(long id) {
-        return new Target(title, path, edition, Long.toString(id), start, version, token, waited);
+        return new Target(title, path, edition, Long.toString(id), start, version, auto, token, waited);
     }
 
     /** The same thing, for a player that joined under this start. */
     Target from(String id) {
-        return new Target(title, path, edition, programme, id, version, token, waited);
+        return new Target(title, path, edition, programme, id, version, auto, token, waited);
     }
 
     /** What a top playlist's links need, for its player to stay with the programme. */
@@ -109,6 +137,11 @@ record Target(
         return path.startsWith(AUTO, path.lastIndexOf('/') + 1);
     }
 
+    /** Whether it is an automatic stream's by its playlist's word, whatever names the package has. */
+    boolean isSurelyAuto() {
+        return isAuto() && (auto.equals(PLAIN) || auto.equals(MP4));
+    }
+
     /** The published file that an automatic stream's URL stands for. */
     Target published() {
         int name = path.lastIndexOf('/') + 1;
@@ -116,7 +149,7 @@ record Target(
     }
 
     Target withPath(String file) {
-        return new Target(title, file, edition, programme, start, version, token, waited);
+        return new Target(title, file, edition, programme, start, version, auto, token, waited);
     }
 
     /** Relative to the URL that was asked for. */
@@ -134,6 +167,7 @@ record Target(
     String query() {
         return Stream.of(
                         token,
+                        pair(AUTO_MARK, auto),
                         pair(TrackLayout.EDITION_PARAMETER, edition),
                         pair(PROGRAMME, programme),
                         pair(START, start),
@@ -147,7 +181,7 @@ record Target(
     String at(FallbackUrl fallback) {
         boolean isThere = path.isEmpty()
                 ? fallback.namesManifest()
-                : !TrackLayout.hasOwnNames(path) && !isAuto() && !("/" + path + "/").contains("/../");
+                : !TrackLayout.hasOwnNames(path) && !("/" + path + "/").contains("/../");
         return isThere ? fallback.of(Uris.encodePath(path), token) : null;
     }
 

@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,7 +60,7 @@ class AutoStreamTest {
         List<String> chosen = links(variants.getFirst(), PAGE);
 
         assertThat(variants).hasSize(3);
-        assertThat(chosen.get(1)).startsWith("show/v0/hearthcast-auto-1.seg?token=t&hearthcast-edition=");
+        assertThat(chosen.get(1)).startsWith("show/v0/hearthcast-auto-1.seg?").contains("token=t&hearthcast-edition=");
         assertThat(cluster.get(chosen.get(0)).body()).isEqualTo(files("v0/0.seg"));
         assertThat(cluster.get(chosen.get(1)).body()).isEqualTo(files("v1/1.seg"));
 
@@ -160,10 +161,12 @@ class AutoStreamTest {
         publish("");
         cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
         String stream = links("show/master.m3u8", PAGE).getFirst();
+        String segment = links(stream, PAGE).getLast();
         cluster.isCutOff = true;
         cluster.restartGateway();
 
         assertThat(location(stream)).isEqualTo(CDN + "v0/index.m3u8");
+        assertThat(location(segment)).isEqualTo(CDN + "v0/3.seg");
     }
 
     @Test
@@ -174,6 +177,39 @@ class AutoStreamTest {
         cluster.publish(Files.writeString(folder.resolve("index.m3u8"), playlist), "show");
 
         assertThat(cluster.text("show/hearthcast-auto-0.ts")).isEqualTo("other");
+    }
+
+    @Test
+    void norIsItEverSentToAnotherNameAtTheFallback() throws Exception {
+        Files.writeString(folder.resolve("0.ts"), "one");
+        Files.writeString(folder.resolve("hearthcast-auto-0.ts"), "other");
+        String playlist = PackageStage.playlist("", "0.ts", "hearthcast-auto-0.ts");
+        cluster.publish(Files.writeString(folder.resolve("index.m3u8"), playlist), "show");
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "index.m3u8"));
+        String other = links("show/index.m3u8", PAGE).getLast();
+        cluster.isLeftOut = true;
+        String withIndex = location(other);
+
+        cluster.isLeftOut = false;
+        cluster.isCutOff = true;
+        cluster.restartGateway();
+
+        assertThat(location(other)).as("it is to ask again").startsWith("/show/hearthcast-auto-0.ts?");
+        assertThat(withIndex).isEqualTo(CDN + "hearthcast-auto-0.ts");
+    }
+
+    @Test
+    void anInitializationThatWasNeverSentDoesNotCount() throws Exception {
+        publish(MP4);
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+        List<String> chosen = links(links("show/master.m3u8", PAGE).getFirst(), PAGE);
+        assertThat(cluster.get(chosen.get(1), PAGE).body()).endsWith(files("v1/1.seg"));
+
+        String[] refusing = Stream.concat(Stream.of(PAGE), Stream.of("If-Match", "\"other\"")).toArray(String[]::new);
+        assertThat(cluster.get(chosen.get(0), refusing).statusCode()).isEqualTo(412);
+        cluster.isCutOff = true;
+
+        assertThat(location(chosen.get(3))).isEqualTo(CDN + "v1/3.seg");
     }
 
     @ParameterizedTest
@@ -225,7 +261,11 @@ class AutoStreamTest {
         assertThat(chosen).hasSize(1800).allMatch(uri -> uri.contains("hearthcast-auto-"));
         assertThat(cluster.get(chosen.get(1000)).body()).isEqualTo(files("v0/later.mp4", "v0/3.seg"));
         assertThat(cluster.get(chosen.get(1001)).body()).isEqualTo(files("v1/later.mp4", "v1/3.seg"));
-        assertThat(cluster.get(chosen.get(801)).body()).isEqualTo(files("v1/init_1.mp4", "v1/3.seg"));
+        assertThat(cluster.get(chosen.get(801), PAGE).body()).isEqualTo(files("v1/init_1.mp4", "v1/3.seg"));
+
+        cluster.fallbacks.put(0, FallbackUrl.parse(CDN + "master.m3u8"));
+        cluster.isCutOff = true;
+        assertThat(location(chosen.get(804))).isEqualTo(CDN + "v1/804.seg");
     }
 
     @Test

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hearthcast.core.catalog.PartHeader.Role;
+import hearthcast.core.catalog.SegmentKey;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a player of low-latency DASH gets. */
 class LowLatencyDashTest extends PartedStage {
@@ -35,7 +35,20 @@ class LowLatencyDashTest extends PartedStage {
         try (InputStream growing = begin("a ")) {
             part(3, 1, HIGH);
             part(3, 2, HIGH);
-            assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("900 3");
+            assertThat(growing.readNBytes("900 3".length())).asString(UTF_8).isEqualTo("900 3");
+            list(3);
+            assertThat(growing.read()).isEqualTo(-1);
+        }
+        assertThat(home.asked).doesNotContain(SegmentKey.of(0, TOP_TRACK, 3));
+    }
+
+    @Test
+    void aSegmentWhoseFileGoesOnAfterItsLastPartIsSentToItsEnd() throws Exception {
+        try (InputStream growing = begin("a ")) {
+            part(3, 1, HIGH, Role.LAST, "900 ");
+            assertThat(growing.readNBytes("900 ".length())).asString(UTF_8).isEqualTo("900 ");
+            list(3, 2, 2);
+            assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("3");
         }
     }
 
@@ -71,7 +84,6 @@ class LowLatencyDashTest extends PartedStage {
     }
 
     @Test
-    @ExpectedToFail(value = "the answer ends with the last part", withExceptions = AssertionError.class)
     void norIsOneWhosePartsAllCameIfItsNameThenGetsOtherBytes() throws Exception {
         try (InputStream growing = begin("b ")) {
             part(3, 1, HIGH);

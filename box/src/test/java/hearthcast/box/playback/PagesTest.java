@@ -88,6 +88,22 @@ class PagesTest extends EventStage {
     }
 
     @Test
+    void aPublishedFileInAPageIsNotTakenForAnAutomaticStreams() throws Exception {
+        encoder.write("hearthcast-auto-0.ts", "other");
+        StringBuilder text = new StringBuilder("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        for (int n = 0; n < 2000; n++) {
+            encoder.write(n + ".ts", "video " + n);
+            text.append("#EXT-X-VENDOR:" + "x".repeat(100) + "\n#EXTINF:2,\n");
+            text.append(n == 1500 ? "hearthcast-auto-0" : n).append(".ts\n");
+        }
+        encoder.write("v.m3u8", text + "#EXT-X-ENDLIST\n");
+        passUntilEnded(start(encoder, "v.m3u8", false));
+
+        assertThat(index().files()).doesNotContainKey("hearthcast-auto-0.ts");
+        assertThat(cluster.text("tv/hearthcast-auto-0.ts")).isEqualTo("other");
+    }
+
+    @Test
     void aSegmentInAPageIsNotDeniedBeforeItIsReadAndVlcGetsNothingForAGap() throws Exception {
         padding = "#EXT-X-VENDOR:" + "x".repeat(1_000) + "\n";
         for (int n = 0; n < 600; n++) {
