@@ -208,8 +208,8 @@ final class LowLatencyHls {
 
     /** Its URI has to be the one that the top playlist gave, so it has this request's query and not the edition. */
     private String report(String uri, String last) {
-        String query = request.target().query();
-        return "#EXT-X-RENDITION-REPORT:URI=\"" + (query.isEmpty() ? uri : uri + "?" + query) + "\",LAST-MSN=" + last
+        String query = request.target().unmarked().query();
+        return "#EXT-X-RENDITION-REPORT:URI=\"" + (query.isEmpty() ? uri : Uris.withQuery(uri, query)) + "\",LAST-MSN=" + last
                 + "\n";
     }
 

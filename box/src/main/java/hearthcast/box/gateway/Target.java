@@ -148,6 +148,10 @@ record Target(
         return withPath(path.substring(0, name) + path.substring(name + AUTO.length()));
     }
 
+    Target unmarked() {
+        return new Target(title, path, edition, programme, start, version, "", token, waited);
+    }
+
     Target withPath(String file) {
         return new Target(title, file, edition, programme, start, version, auto, token, waited);
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.box.gateway.GatewayCounter;
 import hearthcast.client.directory.Played.Count;
+import hearthcast.client.index.Browser;
 import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +37,23 @@ class LowLatencyHlsTest extends PartedStage {
                         "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"hearthcast-part-2-3-1.m4s?t=1\"\n")
                 .endsWith("#EXT-X-RENDITION-REPORT:URI=\"300.m3u8?t=1\",LAST-MSN=3,LAST-PART=0\n");
         assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+    }
+
+    @Test
+    void aReportNamesEachPlaylistAsTheTopOneDid() throws Exception {
+        String[] page = {"User-Agent", "Mozilla/5.0", "Origin", Browser.ORIGIN};
+        List<String> variants = new String(home.get("tv/top.m3u8?t=1", page).body(), UTF_8)
+                .lines()
+                .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                .toList();
+
+        assertThat(variants).hasSize(3);
+        for (String own : variants) {
+            String text = new String(home.get("tv/" + own, page).body(), UTF_8);
+            variants.stream()
+                    .filter(other -> !other.equals(own))
+                    .forEach(other -> assertThat(text).contains("REPORT:URI=\"" + other + "\""));
+        }
     }
 
     @Test
