@@ -24,8 +24,6 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.
 - **Starts after an outage.** `Pools.cold` stays set until the home's next ask, so a start a minute later begins low.
 - **Tokens.** A copied box is told to delete its `identity.json`, but its token gives it the same id. Payouts by account after wiped boxes and restores have had no independent trial.
-- **Automatic streams at a fallback.** With no index, a published file whose name begins with `hearthcast-auto-` is redirected to the name without that. An initialisation counts as given before it is sent.
-  A paged fMP4 segment is refused, not redirected, after a lower rung; no test has that.
 - **Editions.** `LowLatency` and a replaced programme still go by the highest id, which matters after merged restores.
 - **A new publisher** could wait longer for origins that are only away, before it begins a new programme.
 - **Pages.** See [what is left](../pages.md#what-is-left).

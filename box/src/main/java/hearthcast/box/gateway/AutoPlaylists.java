@@ -137,7 +137,10 @@ final class AutoPlaylists {
                     text.append(line.withUri(Target.marked(uri, Target.OWN_MAP)).text());
                 } else {
                     boolean canBeSent = line.isUri() && !isRange && !(isMp4 && isEncrypted);
-                    text.append(isOurs && canBeSent ? Target.marked(renamed(uri), isMp4 ? Target.MP4 : Target.PLAIN) : line.text());
+                    text.append(
+                            isOurs && canBeSent
+                                    ? Target.marked(renamed(uri), isMp4 ? Target.MP4 : Target.PLAIN)
+                                    : line.text());
                 }
                 text.append('\n');
                 isRange &= !line.isUri();

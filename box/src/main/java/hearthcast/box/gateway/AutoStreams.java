@@ -108,7 +108,8 @@ final class AutoStreams {
     }
 
     private static boolean mayBePaged(Target target, Rungs rungs) {
-        return rungs.index().pages().files().stream().anyMatch(page -> page.names().mayInclude(target.file()));
+        return rungs.index().pages().files().stream()
+                .anyMatch(page -> page.names().mayInclude(target.file()));
     }
 
     /** A live ladder may stop being seamless. Its player then gets the top rung, and is steered off it like any other. */
@@ -150,7 +151,11 @@ final class AutoStreams {
                     initialization.toByteArray(),
                     titles.open(known.title())
                             .mixture()
-                            .gift(Caller.of(request), known.title(), piece.track(), pieces.getFirst().track()),
+                            .gift(
+                                    Caller.of(request),
+                                    known.title(),
+                                    piece.track(),
+                                    pieces.getFirst().track()),
                     new AtomicReference<>(best));
         }
     }

@@ -209,8 +209,8 @@ final class LowLatencyHls {
     /** Its URI has to be the one that the top playlist gave, so it has this request's query and not the edition. */
     private String report(String uri, String last) {
         String query = request.target().unmarked().query();
-        return "#EXT-X-RENDITION-REPORT:URI=\"" + (query.isEmpty() ? uri : Uris.withQuery(uri, query)) + "\",LAST-MSN=" + last
-                + "\n";
+        return "#EXT-X-RENDITION-REPORT:URI=\"" + (query.isEmpty() ? uri : Uris.withQuery(uri, query)) + "\",LAST-MSN="
+                + last + "\n";
     }
 
     private String relative(String other) {

@@ -55,7 +55,8 @@ final class OpenTitles {
         record File(Playback playback, String contentType, List<Piece> pieces, boolean isLive) implements Found {}
 
         /** A segment of an automatic stream, and its media if that has been fetched. The sender takes that out, so that it can let go of it. */
-        record Chosen(File file, byte[] initialization, Mixture.Gift gift, AtomicReference<@Nullable Fetched> inHand) implements Found {}
+        record Chosen(File file, byte[] initialization, Mixture.Gift gift, AtomicReference<@Nullable Fetched> inHand)
+                implements Found {}
 
         /** A part, or the segment that begins with it and is still growing. */
         record Parts(Title title, OpenTitle opened, PartName name, boolean isSegment) implements Found {}

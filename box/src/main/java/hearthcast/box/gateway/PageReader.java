@@ -201,8 +201,8 @@ final class PageReader {
         return head.withPages(packed);
     }
 
-    @Nullable List<Piece> file(
-            Title title, TitleIndex index, String name, @Nullable String range, Patience patience)
+    @Nullable
+    List<Piece> file(Title title, TitleIndex index, String name, @Nullable String range, Patience patience)
             throws Unavailable, InterruptedException {
         List<Piece> inHead = index.files().get(name);
         List<FilePage> likely = index.pages().files().stream()

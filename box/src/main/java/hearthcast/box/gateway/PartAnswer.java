@@ -195,7 +195,8 @@ final class PartAnswer {
     /** Whether the publisher has found these very parts to be the file that was asked for. */
     private boolean areWholeFile(List<Long> keys) throws Unavailable, InterruptedException {
         Parted listed = parts.listed(name.track(), name.segment());
-        List<Piece> pieces = rungs().index().files().getOrDefault(request.target().file(), List.of());
+        List<Piece> pieces =
+                rungs().index().files().getOrDefault(request.target().file(), List.of());
         return listed != null
                 && pieces.size() == 1
                 && pieces.getFirst().key(title.id()) == SegmentKey.of(title.id(), name.track(), name.segment())

@@ -117,7 +117,9 @@ final class Responder {
             return;
         }
         Target published = fallback == null ? null : autoStreams.atCdn(title, request);
-        String elsewhere = fallback == null || published == null || titles.isReused(title, published) ? null : published.at(fallback);
+        String elsewhere = fallback == null || published == null || titles.isReused(title, published)
+                ? null
+                : published.at(fallback);
         if (elsewhere != null && pilot.isLeftOut().getAsBoolean()) {
             count(GatewayCounter.LEFT_OUT, 1);
             sendAway(elsewhere, title, request, reply);
@@ -199,7 +201,8 @@ final class Responder {
 
     private void sendAway(String location, Title title, Request request, Reply reply)
             throws IOException, InterruptedException {
-        long size = titles.knownSize(title, Objects.requireNonNullElse(autoStreams.atCdn(title, request), request.target()));
+        long size = titles.knownSize(
+                title, Objects.requireNonNullElse(autoStreams.atCdn(title, request), request.target()));
         if (size < 0) {
             pilot.played().add(Count.HANDOVERS, 1);
         } else if (request.method().equals(HttpMethod.GET)) {

@@ -205,7 +205,8 @@ class AutoStreamTest {
         List<String> chosen = links(links("show/master.m3u8", PAGE).getFirst(), PAGE);
         assertThat(cluster.get(chosen.get(1), PAGE).body()).endsWith(files("v1/1.seg"));
 
-        String[] refusing = Stream.concat(Stream.of(PAGE), Stream.of("If-Match", "\"other\"")).toArray(String[]::new);
+        String[] refusing = Stream.concat(Stream.of(PAGE), Stream.of("If-Match", "\"other\""))
+                .toArray(String[]::new);
         assertThat(cluster.get(chosen.get(0), refusing).statusCode()).isEqualTo(412);
         cluster.isCutOff = true;
 
