@@ -92,7 +92,12 @@ public final class Drill {
                     : Workspace.create(dir, request.scenario(), world, plan);
             Board board = new Board(dir, cluster.spec());
             if (!request.hosts().isEmpty()) {
-                board.begin(rendezvous.settleZeroNs(STARTUP_PATIENCE));
+                rendezvous.settle(STARTUP_PATIENCE);
+            }
+            if (rejoining) {
+                // Its servers may be at work at once, so they need the time first.
+                rendezvous.reach(Stage.READY);
+                board.begin(rendezvous.zeroNs());
             }
             try (Children children = new Children();
                     HostServers servers = new HostServers(dir, plan, world, cluster, board, children);
@@ -102,7 +107,7 @@ public final class Drill {
                 ServerFault.Scene scene = new ServerFault.Scene(
                         cluster.spec(), servers, board, operator, recorder, scenario.durationUs());
                 Watch watch = new Watch(dir, plan, servers, children);
-                prepare(scene, watch);
+                prepare(scene, watch, rendezvous);
                 beginPolls(cluster, board);
                 LoadMeter.Load load;
                 try (HostLog log = new HostLog(board, children)) {
@@ -128,7 +133,7 @@ public final class Drill {
         }
     }
 
-    private void prepare(ServerFault.Scene scene, Watch watch) throws InterruptedException {
+    private void prepare(ServerFault.Scene scene, Watch watch, Rendezvous rendezvous) throws InterruptedException {
         LOG.info(
                 "{}: {} boxes and {} viewers at --shrink {}; this host runs {} servers and {} x {} threads of homes",
                 scenario.name(),
@@ -149,9 +154,14 @@ public final class Drill {
         }
         if (request.hosts().isEmpty()) {
             scene.board().begin(System.nanoTime() + (Rig.LEAD_US + NOTICE_US) * 1_000);
-        } else if (scene.board().nowUs() > -Rig.LEAD_US && (plan.fleets() > 0 || plan.hostIndex() == 0)) {
-            long lateS = Math.ceilDiv(scene.board().nowUs() + Rig.LEAD_US, 1_000_000);
-            scene.recorder().notApplied("host " + plan.host() + " was ready " + lateS + " s too late for --start-at");
+        } else {
+            LOG.info("waiting for the other hosts");
+            rendezvous.reach(Stage.READY);
+            Duration patience = STARTUP_PATIENCE.plus(Math.max(0, untilStartUs()), ChronoUnit.MICROS);
+            if (!watch.until(() -> rendezvous.allReached(Stage.READY), patience)) {
+                throw new DrillFailed("some hosts never became ready" + named(rendezvous, Stage.READY));
+            }
+            scene.board().begin(rendezvous.zeroNs());
         }
         LOG.info("ready at {} s; viewers start at 0", scene.board().nowUs() / 1_000_000);
     }
@@ -252,8 +262,13 @@ public final class Drill {
     private void meet(Watch watch, Rendezvous rendezvous, Stage stage, Duration patience) throws InterruptedException {
         rendezvous.reach(stage);
         if (!watch.until(() -> rendezvous.allReached(stage), patience)) {
-            problems.add("some hosts never reported " + stage);
+            problems.add("some hosts never reported " + stage + named(rendezvous, stage));
         }
+    }
+
+    private static String named(Rendezvous rendezvous, Stage stage) {
+        List<String> hosts = rendezvous.shortOf(stage);
+        return hosts.isEmpty() ? "; the first host says which" : ": " + String.join(", ", hosts);
     }
 
     private void begin(Task task) {

@@ -129,7 +129,8 @@ public final class HostedServer implements Wiring {
 
     private void countBids(OriginProcess origin, Recorder recorder) {
         long counted = 0;
-        for (long atUs = Math.max(0, rig.nowUs()); atUs < world.scenario().durationUs(); atUs = rig.nowUs()) {
+        rig.awaitTime(0);
+        for (long atUs = rig.nowUs(); atUs < world.scenario().durationUs(); atUs = rig.nowUs()) {
             rig.awaitTime(atUs - atUs % COUNT_EVERY_US + COUNT_EVERY_US);
             long more = origin.tickets() - counted;
             if (more > 0) {

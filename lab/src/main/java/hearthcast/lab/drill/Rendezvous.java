@@ -2,6 +2,7 @@ package hearthcast.lab.drill;
 
 import hearthcast.BadInput;
 import hearthcast.lab.rig.Plan;
+import hearthcast.lab.rig.Rig;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -10,26 +11,33 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Where the hosts of a drill read one clock and wait for each other. It carries no commands: each host reports its stage
- * to the first, and hears that host's time and the least stage of all.
+ * to the first, and hears that host's time and the least stage of all. Time 0 is put off until all hosts are ready for it.
  *
  * <p>The first host's clock lies between the sending of a report and the arrival of its answer. The quickest exchange
  * sets this host's zero, and the tightest bound in each later period says how far off it can have been.
  */
 final class Rendezvous implements AutoCloseable {
     enum Stage {
-        RUNNING,
+        PREPARING,
+        READY,
         DRAINED,
         LEDGER_KILLED,
         EXPORTED
     }
 
-    private static final int MESSAGE_BYTES = 3 * Long.BYTES + Integer.BYTES + 1;
+    private static final int MESSAGE_BYTES = 4 * Long.BYTES + Integer.BYTES + 1;
     private static final Duration REPORT_EVERY = Duration.ofMillis(200);
     private static final int SAMPLES_TO_SETTLE = 15;
     private static final int SAMPLES_PER_PERIOD = 100;
+
+    /** The boxes' lead, and time for every host to hear that all are ready though some reports are lost. */
+    private static final long NOTICE_NS =
+            Rig.LEAD_US * 1_000 + REPORT_EVERY.multipliedBy(10).toNanos();
 
     private final Plan plan;
     private final long drill;
@@ -38,6 +46,7 @@ final class Rendezvous implements AutoCloseable {
     private final int[] stages;
     private int least;
     private long zeroNs;
+    private long putOffNs;
     private long bestRoundTripNs = Long.MAX_VALUE;
     private int samples;
     private boolean settled;
@@ -66,8 +75,8 @@ final class Rendezvous implements AutoCloseable {
         }
     }
 
-    /** Fixes time 0 on this host's monotonic clock, once the first host has answered often enough. */
-    synchronized long settleZeroNs(Duration patience) throws InterruptedException {
+    /** Fixes this host's reading of the first host's clock, once that has answered often enough. */
+    synchronized void settle(Duration patience) throws InterruptedException {
         long giveUpNs = System.nanoTime() + patience.toNanos();
         while (!isFirst() && samples < SAMPLES_TO_SETTLE) {
             if (System.nanoTime() - giveUpNs > 0) {
@@ -78,7 +87,19 @@ final class Rendezvous implements AutoCloseable {
         }
         settled = true;
         errorNs = isFirst() ? 0 : bestRoundTripNs / 2;
-        return zeroNs;
+    }
+
+    /** Time 0 on this host's monotonic clock. It is final once all hosts have reached {@link Stage#READY}. */
+    synchronized long zeroNs() {
+        return zeroNs + putOffNs;
+    }
+
+    /** The hosts that are known not to have reached a stage. Only the first host knows of any. */
+    synchronized List<String> shortOf(Stage stage) {
+        return IntStream.range(0, stages.length)
+                .filter(host -> isFirst() && stages[host] < stage.ordinal())
+                .mapToObj(plan.hosts()::get)
+                .toList();
     }
 
     /** The most by which this host's clock has been off the first host's. */
@@ -112,7 +133,7 @@ final class Rendezvous implements AutoCloseable {
 
     private void report() {
         while (!socket.isClosed()) {
-            send(first, System.nanoTime(), 0, ownStage());
+            send(first, System.nanoTime(), 0, 0, ownStage());
             try {
                 Thread.sleep(REPORT_EVERY);
             } catch (InterruptedException e) {
@@ -136,27 +157,36 @@ final class Rendezvous implements AutoCloseable {
             long arrivedNs = System.nanoTime();
             ByteBuffer message = ByteBuffer.wrap(packet.getData());
             if (packet.getLength() == MESSAGE_BYTES && message.getLong() == drill) {
-                onMessage(packet, arrivedNs, message.getLong(), message.getLong(), message.getInt(), message.get());
+                onMessage(packet, arrivedNs, message);
             }
         }
     }
 
-    private synchronized void onMessage(
-            DatagramPacket packet, long arrivedNs, long sentNs, long firstHostNs, int host, int stage) {
+    private synchronized void onMessage(DatagramPacket packet, long arrivedNs, ByteBuffer message) {
+        long sentNs = message.getLong();
+        long firstHostNs = message.getLong();
+        long putOffThereNs = message.getLong();
+        int host = message.getInt();
+        int stage = message.get();
         if (!isFirst()) {
             sample(sentNs, firstHostNs, arrivedNs);
+            putOffNs = Math.max(putOffNs, putOffThereNs);
             least = Math.max(least, stage);
             notifyAll();
         } else if (host > 0 && host < stages.length) {
             note(host, stage);
-            send((InetSocketAddress) packet.getSocketAddress(), sentNs, System.nanoTime() - zeroNs, least);
+            send((InetSocketAddress) packet.getSocketAddress(), sentNs, System.nanoTime() - zeroNs, putOffNs, least);
         }
     }
 
     private void note(int host, int stage) {
         if (stage > stages[host]) {
             stages[host] = stage;
-            least = Math.max(least, Arrays.stream(stages).min().orElseThrow());
+            int leastNow = Arrays.stream(stages).min().orElseThrow();
+            if (least < Stage.READY.ordinal() && leastNow >= Stage.READY.ordinal()) {
+                putOffNs = Math.max(0, System.nanoTime() + NOTICE_NS - zeroNs);
+            }
+            least = Math.max(least, leastNow);
             notifyAll();
         }
     }
@@ -175,11 +205,12 @@ final class Rendezvous implements AutoCloseable {
         }
     }
 
-    private void send(InetSocketAddress to, long sentNs, long firstHostNs, int stage) {
+    private void send(InetSocketAddress to, long sentNs, long firstHostNs, long laterNs, int stage) {
         ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES)
                 .putLong(drill)
                 .putLong(sentNs)
                 .putLong(firstHostNs)
+                .putLong(laterNs)
                 .putInt(plan.hostIndex())
                 .put((byte) stage);
         try {

@@ -10,6 +10,7 @@ import hearthcast.common.process.FreePorts;
 import hearthcast.lab.drill.Rendezvous.Stage;
 import hearthcast.lab.rig.Housing;
 import hearthcast.lab.rig.Plan;
+import hearthcast.lab.rig.Rig;
 import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.World;
 import java.nio.file.Path;
@@ -77,16 +78,22 @@ class HostsTest {
         try (Rendezvous first = new Rendezvous(plan(2, 0, port, HostCapacity.NOMINAL), 1, zeroNs);
                 Rendezvous second =
                         new Rendezvous(plan(2, 1, port, HostCapacity.NOMINAL), 1, zeroNs + 5_000_000_000L)) {
-            long settledNs = second.settleZeroNs(Duration.ofSeconds(30));
-            assertThat(Math.abs(settledNs - zeroNs)).isLessThanOrEqualTo(second.errorUs() * 1_000 + 1);
+            second.settle(Duration.ofSeconds(30));
+            assertThat(Math.abs(second.zeroNs() - zeroNs)).isLessThanOrEqualTo(second.errorUs() * 1_000 + 1);
 
             first.reach(Stage.DRAINED);
-            assertThat(first.allReached(Stage.DRAINED)).isFalse();
+            assertThat(first.allReached(Stage.READY)).isFalse();
+            assertThat(first.shortOf(Stage.READY)).containsExactly("127.0.0.2");
+            long readyNs = System.nanoTime();
             second.reach(Stage.EXPORTED);
             while (!second.allReached(Stage.DRAINED)) {
                 Thread.sleep(20);
             }
             assertThat(second.allReached(Stage.LEDGER_KILLED)).isFalse();
+
+            // The second was ready only after the time that was planned, and its boxes still get their lead.
+            assertThat(second.zeroNs()).isGreaterThan(readyNs + Rig.LEAD_US * 1_000);
+            assertThat(Math.abs(second.zeroNs() - first.zeroNs())).isLessThanOrEqualTo(second.errorUs() * 1_000 + 1);
         }
     }
 
@@ -95,7 +102,7 @@ class HostsTest {
         int port = FreePorts.take(1).getFirst();
         try (Rendezvous _ = new Rendezvous(plan(2, 0, port, HostCapacity.NOMINAL), 1, 0);
                 Rendezvous second = new Rendezvous(plan(2, 1, port, HostCapacity.NOMINAL), 2, 0)) {
-            assertThatThrownBy(() -> second.settleZeroNs(Duration.ofSeconds(4)))
+            assertThatThrownBy(() -> second.settle(Duration.ofSeconds(4)))
                     .isInstanceOf(BadInput.class)
                     .hasMessageContaining("same scenario and options");
         }
