@@ -7,6 +7,7 @@ import hearthcast.common.process.Child;
 import hearthcast.common.process.Children;
 import hearthcast.lab.rig.DrillDir;
 import hearthcast.lab.rig.Plan;
+import hearthcast.lab.scenario.Scenario;
 import hearthcast.lab.world.World;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -25,6 +26,11 @@ final class HostServers implements AutoCloseable {
     private static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m");
     private static final List<String> PUNCTUAL = List.of("-XX:+UseZGC", "-Xms192m", "-XX:+AlwaysPreTouch");
 
+    /** Several times what a scheduler keeps, since its collector works beside it. */
+    private static final long SCHEDULER_HEAP_KIB = 384 << 10;
+
+    private static final long HEAP_KIB_PER_BOX = 32;
+
     private final ClusterDir cluster;
     private final Board board;
     private final World world;
@@ -37,7 +43,7 @@ final class HostServers implements AutoCloseable {
         this.world = world;
         for (Server server : cluster.spec().servers()) {
             if (server.host().equals(plan.host())) {
-                List<String> flags = new ArrayList<>(isLight(server) ? FRUGAL : PUNCTUAL);
+                List<String> flags = new ArrayList<>(isLight(server) ? FRUGAL : plan.isAlone() ? PUNCTUAL : ownMachineFlags(server));
                 InetSocketAddress proxy = adminProxy(server);
                 flags.add("-Dhttps.proxyHost=" + proxy.getAddress().getHostAddress());
                 flags.add("-Dhttps.proxyPort=" + proxy.getPort());
@@ -73,10 +79,23 @@ final class HostServers implements AutoCloseable {
         return server.role() == Role.CONTROL || (server.role() == Role.LEDGER && world.boxes() < BUSY_LEDGER_BOXES);
     }
 
+    /**
+     * Away from the homes, a server has the flags that operators get. But a scheduler goes from idle to its peak at time 0, and
+     * a new virtual machine is slow to give it fresh pages then.
+     */
+    private List<String> ownMachineFlags(Server server) {
+        if (server.role() != Role.SCHEDULER) {
+            return List.of();
+        }
+        Scenario.Area region = world.scenario().regions().get(cluster.spec().regionIndex(server.region()));
+        String heap = SCHEDULER_HEAP_KIB + HEAP_KIB_PER_BOX * region.boxes() / region.schedulers() + "k";
+        return List.of("-Xms" + heap, "-Xmx" + heap, "-XX:+AlwaysPreTouch");
+    }
+
     /** The ledger runs as an operator runs it. The others run inside a host that meters them, and shapes their datagrams. */
     private List<String> command(DrillDir dir, Server server) {
         if (!server.role().isReplicated()) {
-            return List.of("drill-server", dir.out().toString(), server.name());
+            return List.of("drill-" + server.role().label(), dir.out().toString(), server.name());
         }
         List<Server> group = server.role() == Role.CONTROL
                 ? cluster.spec().controls()
