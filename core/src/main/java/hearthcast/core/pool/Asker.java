@@ -115,12 +115,12 @@ public final class Asker {
     }
 
     /**
-     * How long an answer is waited for.
+     * How long an answer is waited for. A home that has had none yet may be one of a city that is starting, so it allows for a queue.
      *
      * @param hurried whether a second ask is worth more than the load that it would add */
     public long overdueUs(long shard, boolean hurried) {
         RoundTrip roundTrip = isAbroad(shard) ? abroad : atHome;
-        return hurried && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
+        return hurried && roundTrip.isMeasured() && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
     }
 
     /** How long after an answer the first greeting leaves. */
@@ -200,6 +200,10 @@ public final class Asker {
     /** Whether a shard has lately said that it is behind. */
     boolean isCongested() {
         return link.nowUs() < congestedUntilUs;
+    }
+
+    long congestedUntilUs() {
+        return congestedUntilUs;
     }
 
     boolean isAbroad(long shard) {

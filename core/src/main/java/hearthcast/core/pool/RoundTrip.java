@@ -32,6 +32,10 @@ public final class RoundTrip {
         meanUs += (bounded - meanUs) / 8;
     }
 
+    boolean isMeasured() {
+        return measured;
+    }
+
     /** When a reply is late, if queues are short. Samples are rare, so one from a long queue would count for minutes. */
     long promptUs() {
         return Math.clamp(3 * leastUs, LEAST_OVERDUE_US, overdueUs());
