@@ -19,6 +19,8 @@ import hearthcast.protocol.Batch;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.JoinDecoder;
+import hearthcast.protocol.message.NoticeDecoder;
+import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.WelcomeDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -51,6 +53,20 @@ class SignsTest {
         assertThat(shard.counters().get(ShardCounter.ASKS_SHED)).isOne();
         assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).isEmpty();
         assertThat(stage.sent(WelcomeDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    @Test
+    void anAnswerLeavesBeforeItsNoticesSoThatAFullQueueDropsThoseFirst() {
+        stage.shard(SHARD_A);
+        stage.routers.add(Router.PORT_RESTRICTED, 1);
+        stage.box(1, 2);
+        stage.runMs(13_000);
+        stage.sent.clear();
+        new Puppet(stage, 50).ask(SEGMENT, _ -> {});
+        stage.runMs(5);
+
+        assertThat(stage.sent.stream().map(Stage.Datagram::type))
+                .containsSubsequence(AnswerDecoder.TEMPLATE_ID, NoticeDecoder.TEMPLATE_ID);
     }
 
     @Test

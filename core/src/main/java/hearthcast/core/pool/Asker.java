@@ -120,7 +120,9 @@ public final class Asker {
      * @param hurried whether a second ask is worth more than the load that it would add */
     public long overdueUs(long shard, boolean hurried) {
         RoundTrip roundTrip = isAbroad(shard) ? abroad : atHome;
-        return hurried && roundTrip.isMeasured() && !isCongested() ? roundTrip.promptUs() : roundTrip.overdueUs() + QUEUE_US;
+        return hurried && roundTrip.isMeasured() && !isCongested()
+                ? roundTrip.promptUs()
+                : roundTrip.overdueUs() + QUEUE_US;
     }
 
     /** How long after an answer the first greeting leaves. */

@@ -134,7 +134,11 @@ public final class DrillCommands {
         }
     }
 
-    @Command(name = "drill-scheduler", aliases = "drill-origin", hidden = true, description = "One of a drill's schedulers or origins.")
+    @Command(
+            name = "drill-scheduler",
+            aliases = "drill-origin",
+            hidden = true,
+            description = "One of a drill's schedulers or origins.")
     public static final class RunServer implements Runnable {
         @Parameters(index = "0")
         Path out;

@@ -43,7 +43,8 @@ final class HostServers implements AutoCloseable {
         this.world = world;
         for (Server server : cluster.spec().servers()) {
             if (server.host().equals(plan.host())) {
-                List<String> flags = new ArrayList<>(isLight(server) ? FRUGAL : plan.isAlone() ? PUNCTUAL : ownMachineFlags(server));
+                List<String> flags =
+                        new ArrayList<>(isLight(server) ? FRUGAL : plan.isAlone() ? PUNCTUAL : ownMachineFlags(server));
                 InetSocketAddress proxy = adminProxy(server);
                 flags.add("-Dhttps.proxyHost=" + proxy.getAddress().getHostAddress());
                 flags.add("-Dhttps.proxyPort=" + proxy.getPort());

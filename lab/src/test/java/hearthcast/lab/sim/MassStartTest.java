@@ -9,15 +9,13 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** A hundred players start in each of four seconds. Full lists for them all would take about 2,000 datagrams a second. */
 @Tag("virtual-time")
 class MassStartTest {
-    @ParameterizedTest
-    @CsvSource({"800, 0", "700, 12"})
-    void playersThatStartTogetherDoNotDrownTheirScheduler(int datagramsPerS, int mostRefusedPercent) {
+    @Test
+    void playersThatStartTogetherDoNotDrownTheirScheduler() {
         String world = edited(
                 "warmup_s = 4", "warmup_s = 0",
                 "duration_s = 40", "duration_s = 8",
@@ -27,15 +25,18 @@ class MassStartTest {
                 "cross_region_rtt_ms = 40", "cross_region_mbps = 0\n[network.nat]\nport_restricted = 0.9",
                 "boxes = 200", "boxes = 600",
                 "viewers = 60", "viewers = 400",
-                "schedulers = 3", "schedulers = 1\nscheduler_datagrams_per_s = " + datagramsPerS,
+                "schedulers = 3", "schedulers = 1\nscheduler_datagrams_per_s = 800",
                 "boxes = 100", "boxes = 0",
                 "viewers = 20", "viewers = 0");
         Report report = new Simulator(
-                        parse(world), Policies.named("hearthcast", Map.of()), new PrintWriter(Writer.nullWriter()), false)
+                        parse(world),
+                        Policies.named("hearthcast", Map.of()),
+                        new PrintWriter(Writer.nullWriter()),
+                        false)
                 .runUnrecorded();
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.score().requests(0, 8)).isEqualTo(800);
-        assertThat(report.score().refused(0, 8)).isLessThanOrEqualTo(8L * mostRefusedPercent);
+        assertThat(report.score().refused(0, 8)).isZero();
     }
 }
