@@ -54,9 +54,16 @@ final class BenchPlacementCommand implements Callable<Integer> {
     @Option(
             names = "--kill-after",
             paramLabel = "S",
-            description = "Kills the first scheduler this far into the trial. Its boxes need about a minute to move.")
+            description = "Kills a third of each region's schedulers, and at least one, this far into the trial.")
     @Nullable
     Integer killAfter;
+
+    @Option(
+            names = "--restart-for",
+            paramLabel = "S",
+            description = "After the trial, kills and restarts every scheduler, and keeps up the load for this long.")
+    @Nullable
+    Integer restartFor;
 
     @Option(
             names = "--overload",
@@ -105,6 +112,12 @@ final class BenchPlacementCommand implements Callable<Integer> {
     @Nullable
     Integer schedulerHosts;
 
+    @Option(
+            names = "--ledger-groups",
+            paramLabel = "N",
+            description = "With --hosts: how many take the fleet's receipts meanwhile, on four hosts each.")
+    int ledgerGroups;
+
     @Option(names = "--base-port", paramLabel = "PORT", description = "With --hosts: the first of about 1,100 ports.")
     int basePort = 12_000;
 
@@ -127,8 +140,8 @@ final class BenchPlacementCommand implements Callable<Integer> {
             if (!hosts.isEmpty()) {
                 print(SpreadBench.run(scratch, settings(), spread(hosts), machines.index(), progress));
                 return 0;
-            } else if (regions != 1 || schedulerHosts != null) {
-                throw new BadInput("--regions and --scheduler-hosts need --hosts");
+            } else if (regions != 1 || schedulerHosts != null || ledgerGroups != 0) {
+                throw new BadInput("--regions, --scheduler-hosts and --ledger-groups need --hosts");
             }
             return judge(PlacementBench.run(scratch, settings(), progress));
         } catch (IOException e) {
@@ -153,7 +166,8 @@ final class BenchPlacementCommand implements Callable<Integer> {
         int servers = Objects.requireNonNullElse(schedulerHosts, regions * schedulers);
         requireWithin("--scheduler-hosts", servers, 1, (long) regions * schedulers);
         requireWithin("--base-port", basePort, 1_024, 60_000);
-        return new Spread(hosts, regions, servers, basePort, Math.round(machines.startAtS()));
+        requireWithin("--ledger-groups", ledgerGroups, 0, 64);
+        return new Spread(hosts, regions, servers, ledgerGroups, basePort, Math.round(machines.startAtS()));
     }
 
     private BenchSettings settings() {
@@ -180,6 +194,10 @@ final class BenchPlacementCommand implements Callable<Integer> {
                 throw new BadInput("--kill-after needs the full or homes mix, a --rate, and at least two --schedulers");
             }
         }
+        requireWithin("--restart-for", restartFor, 1, 600);
+        if (restartFor != null && (rate == null || mix == Mix.BARE)) {
+            throw new BadInput("--restart-for needs the full or homes mix, and a --rate");
+        }
         if (overload != 1 && (!(overload > 1 && overload <= 10) || seconds < 25 || rate == null || mix == Mix.BARE)) {
             throw new BadInput(
                     "--overload is from 1 to 10, and needs the full or homes mix, a --rate, and --seconds 25 or more");
@@ -195,6 +213,7 @@ final class BenchPlacementCommand implements Callable<Integer> {
                 titles,
                 Duration.ofSeconds(seconds),
                 kill,
+                restartFor == null ? null : Duration.ofSeconds(restartFor),
                 overload,
                 cold);
     }

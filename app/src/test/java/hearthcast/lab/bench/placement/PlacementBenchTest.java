@@ -19,7 +19,7 @@ class PlacementBenchTest {
     void killedSchedulersBoxesMoveAndNoGrantIsWrong(@TempDir Path dir) throws IOException {
         // Shards of this size hear their boxes every few seconds, so those soon notice a dead one.
         var settings =
-                new BenchSettings(Mix.HOMES, 2, 2, 2, 100L, 1, 8, Duration.ofSeconds(20), Duration.ZERO, 1, true);
+                new BenchSettings(Mix.HOMES, 2, 2, 2, 100L, 1, 8, Duration.ofSeconds(20), Duration.ZERO, null, 1, true);
 
         Map<String, Object> result = PlacementBench.run(dir, settings, _ -> {});
 
@@ -34,7 +34,7 @@ class PlacementBenchTest {
     @Test
     void undecidedRequestsCountAsTheSlowestAlsoAfterPacking() throws DataFormatException {
         PlacementTally own = new PlacementTally();
-        TrialWindow window = new TrialWindow(0, 0, 1, 0, TrialWindow.NEVER, 1);
+        TrialWindow window = new TrialWindow(0, 0, 1, 0, TrialWindow.NEVER, TrialWindow.NEVER, 1);
         IntStream.range(0, 90).forEach(_ -> own.onAnswered(window, 0, 1_000));
         own.onCovered(window, 0, 990);
         own.onCovered(window, 1, 5);

@@ -34,11 +34,18 @@ final class ReceiptGenerator implements AutoCloseable {
 
     private final List<Part> parts = new ArrayList<>();
     private final LedgerClient ledger;
+    private final int firstBox;
     private final int boxes;
 
     ReceiptGenerator(ClusterDir cluster, LedgerClient ledger, int boxes, int threads) throws IOException {
+        this(cluster, ledger, 0, boxes, threads);
+    }
+
+    ReceiptGenerator(ClusterDir cluster, LedgerClient ledger, int firstBox, int endBox, int threads)
+            throws IOException {
         this.ledger = ledger;
-        this.boxes = boxes;
+        this.firstBox = firstBox;
+        boxes = endBox - firstBox;
         Keyring keys = cluster.initialKeyring();
         List<List<Long>> groups = IntStream.range(0, cluster.spec().ledgerGroups())
                 .mapToObj(group -> cluster.spec().ledgerGroup(group).stream()
@@ -47,8 +54,8 @@ final class ReceiptGenerator implements AutoCloseable {
                 .toList();
         boolean isLoopback = Address.ipv4(groups.getFirst().getFirst()) >>> 24 == 127;
         for (int thread = 0; thread < threads; thread++) {
-            int first = (int) ((long) boxes * thread / threads);
-            int end = (int) ((long) boxes * (thread + 1) / threads);
+            int first = firstBox + (int) ((long) boxes * thread / threads);
+            int end = firstBox + (int) ((long) boxes * (thread + 1) / threads);
             Earnings earnings = new Earnings(keys, groups.size(), first, end - first, new SplittableRandom());
             int[] sources = IntStream.range(SOURCES * thread / threads, SOURCES * (thread + 1) / threads)
                     .map(source -> isLoopback ? FIRST_LOOPBACK_SOURCE + source : 0)
@@ -114,10 +121,10 @@ final class ReceiptGenerator implements AutoCloseable {
         AtomicLong wrong = new AtomicLong();
         export((earnings, balance) -> {
             int place = (int) Earnings.place(balance.box());
-            if (listed.get(place) || !earnings.owed(place).equals(balance)) {
+            if (listed.get(place - firstBox) || !earnings.owed(place).equals(balance)) {
                 wrong.incrementAndGet();
             }
-            listed.set(place);
+            listed.set(place - firstBox);
         });
         return wrong.get() + boxes - listed.cardinality();
     }

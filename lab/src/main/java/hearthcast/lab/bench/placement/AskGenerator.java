@@ -59,7 +59,9 @@ final class AskGenerator implements Meter {
     /** Call shortly before the window starts. The first scheduler has the first shard, and then every so many. */
     void offer(TrialWindow window) {
         boolean kills = window.killUs() != TrialWindow.NEVER;
-        orphans = kills ? sum(driver -> driver.boxes.orphan(shard -> shard % settings.schedulers() == 0)) : 0;
+        orphans = kills
+                ? sum(driver -> driver.boxes.orphan(shard -> shard % settings.schedulers() < settings.killed()))
+                : 0;
         onEach(driver -> driver.viewers.offer(window));
         if (settings.mix() == Mix.HOMES) {
             polls.offer(window, (long) boxesPerLane * drivers.size());

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param generators threads, on each host that generates load
  * @param ratePerS of all regions together; null asks for a search
  * @param boxes in the bare mix; the others have five for each request a second
- * @param killAfter how far into the trial the first scheduler is killed, if it is
+ * @param killAfter how far into the trial a third of each region's schedulers are killed, if they are
+ * @param restartFor how long the load goes on after all schedulers were restarted at the trial's end, if they are
  * @param overload how many times the usual load is offered for a part of the trial, or 1
  * @param cold skips what it takes to reach a steady state, for a quick look
  */
@@ -26,6 +27,7 @@ public record BenchSettings(
         int titles,
         Duration length,
         @Nullable Duration killAfter,
+        @Nullable Duration restartFor,
         double overload,
         boolean cold) {
     /** The full fleet has 14 million boxes for 2.75 million requests a second. */
@@ -43,6 +45,11 @@ public record BenchSettings(
 
     int boxes(double perS) {
         return (int) Math.ceil(mix == Mix.BARE ? Math.max(boxes, 3 * perS) : perS * BOXES_PER_REQUEST_S);
+    }
+
+    /** How many of a region's first schedulers die. */
+    int killed() {
+        return Math.max(1, schedulers / 3);
     }
 
     /** How often a viewer requests. In the bare mix that is also how long it holds a grant. */
@@ -64,10 +71,13 @@ public record BenchSettings(
     }
 
     /** The trial whose viewers start at this time. It is scored once every run in hand is a real one. */
-    TrialWindow window(long startUs, double perS, boolean losesScheduler) {
+    TrialWindow window(long startUs, double perS) {
         int periods = mix == Mix.BARE || cold ? 2 : Shelf.RUN;
         long fromUs = startUs + periods * periodUs(perS) + 1_000_000;
-        long killUs = killAfter != null && losesScheduler ? fromUs + killAfter.toNanos() / 1_000 : TrialWindow.NEVER;
-        return new TrialWindow(startUs, fromUs, fromUs + length.toNanos() / 1_000, periodUs(perS), killUs, overload);
+        long killUs = killAfter != null ? fromUs + killAfter.toNanos() / 1_000 : TrialWindow.NEVER;
+        long endUs = fromUs + length.toNanos() / 1_000;
+        long toUs = restartFor == null ? endUs : endUs + restartFor.toNanos() / 1_000;
+        long restartUs = restartFor == null ? TrialWindow.NEVER : endUs;
+        return new TrialWindow(startUs, fromUs, toUs, periodUs(perS), killUs, restartUs, overload);
     }
 }

@@ -252,6 +252,7 @@ final class Boxes {
         private long listedTerm;
         private boolean awaitsMove;
         private boolean awaitsGrant;
+        private boolean hasRejoined;
 
         Box(int own) {
             this.own = own;
@@ -276,6 +277,10 @@ final class Boxes {
             if (shardDigest != digest) {
                 list();
                 membership.checkAtNextBeat();
+                if (!hasRejoined && wire.nowUs() > wire.window.restartUs() + TrialWindow.SETTLE_US) {
+                    hasRejoined = true;
+                    wire.tally.record(Time.BOX_REJOINED, wire.nowUs() - wire.window.restartUs(), 1);
+                }
             }
             listedTerm = membership.term();
             if (awaitsMove && hasMoved()) {

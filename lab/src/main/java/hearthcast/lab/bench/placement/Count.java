@@ -45,6 +45,8 @@ enum Count {
     SCHEDULER_ALLOCATED_BYTES,
     SCHEDULER_LIVE_BYTES,
 
+    LEDGER_CPU_US,
+
     /** Boxes that were asked to lend, those that were not lending when the warm-up began, and all that ever did. */
     BOXES,
     BOXES_UNREADY,
@@ -59,7 +61,10 @@ enum Count {
     WRONG_SEGMENT,
     WRONG_PAIR,
     WRONG_NUMBER,
-    WRONG_TIME;
+    WRONG_TIME,
+
+    /** The ledger's wrong verdicts and balances. */
+    WRONG_CREDIT;
 
     boolean isWrong() {
         return compareTo(WRONG_SEAL) >= 0;

@@ -32,11 +32,13 @@ public record HostPart(
         long lateUs,
         long seconds,
         PlacementTally.Packed tally) {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     enum Job {
         CONTROL,
         SCHEDULERS,
+        LEDGER,
+        RECEIPTS,
         GENERATOR
     }
 
@@ -82,7 +84,9 @@ public record HostPart(
         for (Job job : Job.values()) {
             List<HostPart> alike =
                     parts.stream().filter(part -> part.job == job).toList();
-            machines.put(job.name().toLowerCase(Locale.ROOT), describe(alike));
+            if (!alike.isEmpty()) {
+                machines.put(job.name().toLowerCase(Locale.ROOT), describe(alike));
+            }
         }
         result.put("machines", machines);
         return result;

@@ -19,10 +19,13 @@ interface Meter {
     void read(PlacementTally into, int sign);
 
     /** The same for those whose reading would disturb a trial, and so is done a little before and after. */
-    void readAside(PlacementTally into, int sign);
+    default void readAside(PlacementTally into, int sign) {}
 
-    /** It is the time for the first scheduler to die. */
+    /** It is the time for the first schedulers to die. */
     default void onKill(PlacementTally into) {}
+
+    /** It is the time for all of them to die and start again. Nothing is read after that. */
+    default void onRestart() {}
 
     /** The trial is over, and its requests have settled. */
     default void finish(PlacementTally into) {}
@@ -44,11 +47,15 @@ interface Meter {
             sleepUntil(window.killUs());
             meters.forEach(meter -> meter.onKill(tally));
         }
-        sleepUntil(window.toUs());
+        sleepUntil(window.scoredUntilUs());
         meters.forEach(meter -> meter.read(tally, 1));
         double busy = machine.getCpuLoad();
-        sleepUntil(window.endUs());
+        sleepUntil(window.scoredUntilUs() + TrialWindow.SETTLE_US);
         meters.forEach(meter -> meter.readAside(tally, 1));
+        if (window.restartUs() != TrialWindow.NEVER) {
+            meters.forEach(Meter::onRestart);
+            sleepUntil(window.endUs());
+        }
         meters.forEach(meter -> meter.finish(tally));
         return new Reading(tally, busy);
     }

@@ -13,6 +13,8 @@ final class PlacementTally {
     /** Stands for a request that was never decided. */
     static final long UNDECIDED_US = 10_000_000;
 
+    static final long BUDGET_US = 30_000;
+
     private static final long MOST_US = 4_000_000_000L;
 
     enum Time {
@@ -33,7 +35,17 @@ final class PlacementTally {
 
         /** For each box of a killed scheduler, from the kill until a successor knew its shelves, and first granted it. */
         BOX_MOVED,
-        BOX_GRANTED
+        BOX_GRANTED,
+
+        /** For each box, from the restart of all schedulers until one of them knew its shelves. */
+        BOX_REJOINED,
+
+        /** No times: in which second after that restart each request was due that had sources, and each that waited over 30 ms for them. */
+        SECOND_DECIDED,
+        SECOND_SLOW,
+
+        /** From when a receipt was due until the ledger had credited it. */
+        RECEIPT
     }
 
     /** The form in which hosts hand a tally over. */
@@ -61,10 +73,26 @@ final class PlacementTally {
         for (int span = 0; span < decided.length; span++) {
             decided[span] += requests * window.within(TrialWindow.SPANS.get(span), dueUs);
         }
+        recordSecond(Time.SECOND_DECIDED, window, dueUs, requests);
+    }
+
+    private void recordSecond(Time time, TrialWindow window, long dueUs, long requests) {
+        if (dueUs >= window.restartUs()) {
+            record(time, (dueUs - window.restartUs()) / 1_000_000, requests);
+        }
+    }
+
+    long inSecond(Time time, long second) {
+        return times(time).getCountAtValue(second);
+    }
+
+    void add(Time time, Histogram us) {
+        us.recordedValues().forEach(step -> record(time, step.getValueIteratedTo(), step.getCountAtValueIteratedTo()));
     }
 
     /** Times an ask that has brought sources. */
     void onAnswered(TrialWindow window, long dueUs, long tookUs) {
+        recordSecond(Time.SECOND_SLOW, window, dueUs, tookUs > BUDGET_US ? 1 : 0);
         for (int span = 0; span < decided.length; span++) {
             record(TrialWindow.SPANS.get(span), tookUs, window.within(TrialWindow.SPANS.get(span), dueUs));
         }

@@ -23,23 +23,22 @@ final class Schedulers implements Meter {
 
     private static final long CLOCK_TICK_US = 10_000;
 
-    private record Watched(Child child, Jvm jvm, Set<Long> shards, long emptyBytes, boolean isFirst) {}
+    private record Watched(Child child, Jvm jvm, Set<Long> shards, long emptyBytes, boolean isVictim) {}
 
     private final BenchCluster local;
     private final List<Watched> running = new ArrayList<>();
 
     /** Call once they have the catalogue, and before any box has joined. */
-    Schedulers(Resources resources, BenchCluster local) throws IOException {
+    Schedulers(Resources resources, BenchCluster local, int killed) throws IOException {
         this.local = local;
         ClusterSpec spec = local.cluster().spec();
-        Server first = spec.regions().getFirst().schedulers().getFirst();
         for (Server server : local.servers(Role.SCHEDULER)) {
             Child child = local.process(server);
             Jvm jvm = resources.add(new Jvm(child.pid()));
             Set<Long> shards = IntStream.range(0, spec.regions().getFirst().shardsPerScheduler())
                     .mapToObj(server::shardAddress)
                     .collect(Collectors.toSet());
-            running.add(new Watched(child, jvm, shards, jvm.liveBytes(), server.equals(first)));
+            running.add(new Watched(child, jvm, shards, jvm.liveBytes(), server.index() < killed));
         }
     }
 
@@ -57,12 +56,18 @@ final class Schedulers implements Meter {
     /** What the victim has used is read first, which makes the kill a few milliseconds late. */
     @Override
     public void onKill(PlacementTally into) {
-        for (Watched victim : running.stream().filter(Watched::isFirst).toList()) {
+        for (Watched victim : running.stream().filter(Watched::isVictim).toList()) {
             readRest(victim, into, 1);
             readCpu(victim, into, 1);
             victim.child.kill();
             running.remove(victim);
         }
+    }
+
+    @Override
+    public void onRestart() {
+        running.clear();
+        local.crashAndRestart(Role.SCHEDULER);
     }
 
     /** Adds the memory that the survivors have gained since they started. Collects their garbage to find it. */

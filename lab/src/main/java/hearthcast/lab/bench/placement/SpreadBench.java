@@ -5,14 +5,18 @@ import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.common.process.Resources;
 import hearthcast.lab.bench.BenchCluster;
+import hearthcast.lab.bench.ledger.ReceiptLoad;
 import hearthcast.protocol.Scatter;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
 
 /**
  * One host's part in a benchmark on several machines. Hosts never talk about it: each works out the same keys, titles
@@ -24,6 +28,11 @@ public final class SpreadBench {
     private static final long JOIN_SLACK_US = 4_000_000;
 
     private static final long NOTICE_US = 500_000;
+
+    /** How long the ledger stays up for every sender to read all balances. */
+    private static final long LEAST_AUDIT_US = 10_000_000;
+
+    private static final long AUDIT_US_PER_BOX = 5;
 
     private final BenchSettings settings;
     private final Spread spread;
@@ -61,20 +70,62 @@ public final class SpreadBench {
         ClusterSpec spec = spread.cluster(settings);
         BenchCluster local = resources.add(new BenchCluster(
                 under, dir -> NewCluster.init(dir, spec, seed), spread.hosts().get(host)));
-        if (spread.generates(host)) {
-            return generate(resources, local);
-        }
-        local.start(Role.CONTROL, Role.ORIGIN, Role.SCHEDULER);
-        if (host == 0) {
-            Stand.loadCatalog(local, new BenchCatalog(settings.titles(), seed));
-            long lateUs = awaitStart();
-            return part(HostPart.Job.CONTROL, lateUs, Meter.watch(window(false), List.of()));
-        }
+        return switch (spread.job(host)) {
+            case CONTROL -> control(local);
+            case SCHEDULERS -> schedule(resources, local);
+            case LEDGER -> credit(local);
+            case RECEIPTS -> earn(resources, local);
+            case GENERATOR -> generate(resources, local);
+        };
+    }
+
+    private HostPart control(BenchCluster local) throws IOException {
+        local.start(Role.CONTROL, Role.ORIGIN);
+        Stand.loadCatalog(local, new BenchCatalog(settings.titles(), seed));
+        long lateUs = awaitStart();
+        return afterAudit(part(lateUs, Meter.watch(window(), List.of())));
+    }
+
+    private HostPart schedule(Resources resources, BenchCluster local) throws IOException {
+        local.start(Role.SCHEDULER);
         Meter.sleepUntil(startUs);
-        Schedulers schedulers = new Schedulers(resources, local);
-        Meter.Reading reading = Meter.watch(window(true), List.of(schedulers));
+        Schedulers schedulers = new Schedulers(resources, local, settings.killed());
+        Meter.Reading reading = Meter.watch(window(), List.of(schedulers));
         schedulers.conclude(reading.tally());
-        return part(HostPart.Job.SCHEDULERS, 0, reading);
+        return part(0, reading);
+    }
+
+    private HostPart credit(BenchCluster local) {
+        local.start(Role.LEDGER);
+        Meter cpu = (into, sign) ->
+                into.add(Count.LEDGER_CPU_US, sign * local.cpuTime(Role.LEDGER).toNanos() / 1_000);
+        return afterAudit(part(0, Meter.watch(window(), List.of(cpu))));
+    }
+
+    /** One receipt for each request, which is three times what real boxes were counted to make. */
+    private HostPart earn(Resources resources, BenchCluster local) throws IOException {
+        int senders = spread.ledgerGroups();
+        int place = host - spread.firstSender();
+        int boxes = Math.ceilDiv(settings.boxes(regionPerS * spread.regions()), senders);
+        awaitStart();
+        ReceiptLoad load = resources.add(new ReceiptLoad(local.cluster(), boxes * place, boxes * (place + 1)));
+        load.openAccounts(progress);
+        TrialWindow window = window();
+        long lateUs = Math.max(0, Loop.nowUs() - window.fromUs());
+        CompletableFuture<Meter.Reading> watched = CompletableFuture.supplyAsync(() -> Meter.watch(window, List.of()));
+        Meter.sleepUntil(window.fromUs());
+        Duration length = Duration.ofNanos(1_000 * (window.toUs() - window.fromUs()));
+        Histogram tookUs = load.offer(regionPerS * spread.regions() / senders, length, progress);
+        Meter.Reading reading = watched.join();
+        reading.tally().add(PlacementTally.Time.RECEIPT, tookUs);
+        reading.tally().add(Count.WRONG_CREDIT, load.audit());
+        return part(lateUs, reading);
+    }
+
+    private HostPart afterAudit(HostPart part) {
+        long boxes = spread.ledgerGroups() == 0 ? 0 : settings.boxes(regionPerS * spread.regions());
+        Meter.sleepUntil(window().endUs() + (boxes == 0 ? 0 : LEAST_AUDIT_US + boxes * AUDIT_US_PER_BOX));
+        return part;
     }
 
     private HostPart generate(Resources resources, BenchCluster local) {
@@ -94,35 +145,35 @@ public final class SpreadBench {
         long lateUs = awaitStart();
 
         generator.join(joinUs, false);
-        TrialWindow window = window(region == 0);
+        TrialWindow window = window();
         Meter.sleepUntil(window.startUs() - NOTICE_US);
         progress.accept("%,d boxes are not lending yet".formatted(generator.countUnready()));
         generator.offer(window);
         Meter.Reading reading = Meter.watch(window, List.of(generator));
         generator.conclude(reading.tally());
-        return part(HostPart.Job.GENERATOR, lateUs, reading);
+        return part(lateUs, reading);
     }
 
     /** Returns how late this host was for it. */
     private long awaitStart() {
         long earlyUs = startUs - Loop.nowUs();
         progress.accept("ready with %.1f s to spare; the trial ends %d s after --start-at"
-                .formatted((double) earlyUs / 1e6, (window(false).toUs() - startUs) / 1_000_000));
+                .formatted((double) earlyUs / 1e6, (window().toUs() - startUs) / 1_000_000));
         Meter.sleepUntil(startUs);
         return Math.max(0, -earlyUs);
     }
 
-    private TrialWindow window(boolean seesKill) {
-        return settings.window(startUs + joinUs + JOIN_SLACK_US, regionPerS, seesKill);
+    private TrialWindow window() {
+        return settings.window(startUs + joinUs + JOIN_SLACK_US, regionPerS);
     }
 
-    private HostPart part(HostPart.Job job, long lateUs, Meter.Reading reading) {
+    private HostPart part(long lateUs, Meter.Reading reading) {
         return new HostPart(
                 HostPart.VERSION,
                 Long.toHexString(seed),
                 host,
                 spread.hosts().size(),
-                job,
+                spread.job(host),
                 Runtime.getRuntime().availableProcessors(),
                 reading.busy(),
                 lateUs,

@@ -48,7 +48,7 @@ final class Stand implements AutoCloseable {
                 .add(new BenchCluster(under, dir -> NewCluster.init(dir, spec), ClusterBuilder.LOOPBACK))
                 .start(Role.CONTROL, Role.ORIGIN, Role.SCHEDULER);
         loadCatalog(local, library);
-        schedulers = new Schedulers(resources, local);
+        schedulers = new Schedulers(resources, local, settings.killed());
         RegionHomes fleet = new RegionHomes(
                 library,
                 local.cluster().initialKeyring(),
@@ -94,7 +94,7 @@ final class Stand implements AutoCloseable {
         }
         progress.accept("%,d boxes are lending".formatted(boxes));
 
-        TrialWindow window = settings.window(Loop.nowUs() + NOTICE_US, perS, true);
+        TrialWindow window = settings.window(Loop.nowUs() + NOTICE_US, perS);
         generator.offer(window);
         PlacementTally tally =
                 Meter.watch(window, List.of(schedulers, generator)).tally();

@@ -3,12 +3,14 @@ package hearthcast.lab.bench.placement;
 import hearthcast.lab.bench.placement.PlacementTally.Time;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Turns a tally into the benchmark's figures. */
 final class Summary {
-    private static final double BUDGET_MS = 30;
+    private static final double BUDGET_MS = PlacementTally.BUDGET_US / 1e3;
 
     private Summary() {}
 
@@ -38,6 +40,7 @@ final class Summary {
         result.put("p50_ms", tally.percentileMs(Time.DECISION, 50));
         result.put("p99_ms", tally.percentileMs(Time.DECISION, 99));
         result.put("p999_ms", tally.percentileMs(Time.DECISION, 99.9));
+        result.put("slowest_ms", tally.percentileMs(Time.DECISION, 100));
         result.put("wrong", tally.wrong());
         Arrays.stream(Count.values())
                 .filter(count -> count.isWrong() && tally.get(count) > 0)
@@ -80,6 +83,13 @@ final class Summary {
         if (tally.total(Time.OVERLOADED) > 0) {
             result.put("overload", overload(tally));
         }
+        if (tally.total(Time.SECOND_DECIDED) > 0) {
+            result.remove("bytes_per_box");
+            result.put("restart", restart(tally, (decided + tally.undecided(Time.DECISION)) / seconds));
+        }
+        if (tally.total(Time.RECEIPT) > 0) {
+            result.put("ledger", ledger(tally, seconds));
+        }
         return result;
     }
 
@@ -107,7 +117,38 @@ final class Summary {
         return overload;
     }
 
-    /** Of the region that lost its scheduler, from then on. */
+    /** Service is back from the first second after which none leaves over a thousandth of the requests undecided or slow. */
+    private static Map<String, Object> restart(PlacementTally tally, long perS) {
+        List<Double> missed = LongStream.rangeClosed(0, Math.round(1e3 * tally.percentileMs(Time.SECOND_DECIDED, 100)))
+                .map(second ->
+                        perS - tally.inSecond(Time.SECOND_DECIDED, second) + tally.inSecond(Time.SECOND_SLOW, second))
+                .mapToObj(requests -> ratio(Math.max(0, requests), perS))
+                .toList();
+        int back = missed.size();
+        while (back > 0 && missed.get(back - 1) <= 0.001) {
+            back--;
+        }
+        Map<String, Object> restart = new LinkedHashMap<>();
+        if (back < missed.size()) {
+            restart.put("back_after_s", back);
+        }
+        restart.put("missed_each_second", missed);
+        restart.put("boxes_rejoined", tally.total(Time.BOX_REJOINED));
+        restart.put("median_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 50)) / 1e3);
+        restart.put("last_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 100)) / 1e3);
+        return restart;
+    }
+
+    private static Map<String, Object> ledger(PlacementTally tally, long seconds) {
+        Map<String, Object> ledger = new LinkedHashMap<>();
+        ledger.put("receipts", tally.total(Time.RECEIPT));
+        ledger.put("cores", ratio(tally.get(Count.LEDGER_CPU_US), seconds * 1_000_000));
+        ledger.put("p50_ms", tally.percentileMs(Time.RECEIPT, 50));
+        ledger.put("p99_ms", tally.percentileMs(Time.RECEIPT, 99));
+        return ledger;
+    }
+
+    /** From the kill on. */
     private static Map<String, Object> kill(PlacementTally tally) {
         Map<String, Object> kill = new LinkedHashMap<>();
         kill.put("p99_ms", tally.percentileMs(Time.DECISION_AFTER_KILL, 99));

@@ -11,9 +11,10 @@ import java.util.List;
  * @param fromUs requests that are due from here up to {@code toUs} are scored
  * @param periodUs between one viewer's requests, at least
  * @param killUs a scheduler of this generator's region dies, or {@link #NEVER}
+ * @param restartUs every scheduler is killed and started again, which ends the scored time but not the load, or {@link #NEVER}
  * @param overload how many times the usual load is offered for a part of the trial, or 1
  */
-record TrialWindow(long startUs, long fromUs, long toUs, long periodUs, long killUs, double overload) {
+record TrialWindow(long startUs, long fromUs, long toUs, long periodUs, long killUs, long restartUs, double overload) {
     static final long NEVER = Long.MAX_VALUE / 2;
 
     /** How long the last requests have to be decided. */
@@ -27,13 +28,17 @@ record TrialWindow(long startUs, long fromUs, long toUs, long periodUs, long kil
     /** The parts of a trial that are scored, each by itself. */
     static final List<Time> SPANS = List.copyOf(EnumSet.range(Time.DECISION, Time.RECOVERED));
 
-    static final TrialWindow NONE = new TrialWindow(0, 0, 0, 0, NEVER, 1);
+    static final TrialWindow NONE = new TrialWindow(0, 0, 0, 0, NEVER, NEVER, 1);
 
     private static final long AT_KILL_US = 1_000_000;
 
+    long scoredUntilUs() {
+        return Math.min(toUs, restartUs);
+    }
+
     long fromUs(Time span) {
         return Math.min(
-                toUs,
+                scoredUntilUs(),
                 switch (span) {
                     case DECISION_AFTER_KILL, DECISION_AT_KILL -> killUs;
                     case BEFORE_OVERLOAD -> overloadUs() - CALM_US;
@@ -45,7 +50,7 @@ record TrialWindow(long startUs, long fromUs, long toUs, long periodUs, long kil
 
     long toUs(Time span) {
         return Math.min(
-                toUs,
+                scoredUntilUs(),
                 switch (span) {
                     case DECISION_AT_KILL -> killUs + AT_KILL_US;
                     case BEFORE_OVERLOAD -> overloadUs();

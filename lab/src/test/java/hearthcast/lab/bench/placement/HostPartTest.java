@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,7 +28,7 @@ class HostPartTest {
         schedulers.add(Count.SCHEDULER_CPU_US, 500_000);
         PlacementTally quick = new PlacementTally();
         quick.record(Time.DECISION, 1_000, 9_980);
-        quick.onCovered(new TrialWindow(0, 0, 1, 0, TrialWindow.NEVER, 1), 0, 10_000);
+        quick.onCovered(new TrialWindow(0, 0, 1, 0, TrialWindow.NEVER, TrialWindow.NEVER, 1), 0, 10_000);
         PlacementTally slow = new PlacementTally();
         slow.record(Time.DECISION, 2_000, 20);
         slow.add(Count.WRONG_TIME, 1);
@@ -64,15 +65,48 @@ class HostPartTest {
     void hostsAgreeOnWhoRunsWhat() {
         List<String> hosts =
                 IntStream.rangeClosed(1, 7).mapToObj(n -> "127.0.0." + n).toList();
-        Spread spread = new Spread(hosts, 2, 2, 12_000, 0);
-        var settings = new BenchSettings(Mix.FULL, 2, 2, 3, 400L, 1, 64, Duration.ofSeconds(1), null, 1, true);
+        Spread spread = new Spread(hosts, 2, 2, 0, 12_000, 0);
+        var settings = new BenchSettings(Mix.FULL, 2, 2, 3, 400L, 1, 64, Duration.ofSeconds(1), null, null, 1, true);
 
         assertThat(spread.cluster(settings).regions().getLast().schedulers())
                 .extracting(Server::host)
                 .containsExactly("127.0.0.2", "127.0.0.3");
         assertThat(IntStream.range(3, 7).map(spread::regionOf)).containsExactly(0, 0, 1, 1);
         assertThat(IntStream.range(3, 7).map(spread::placeInRegion)).containsExactly(0, 1, 0, 1);
-        assertThatThrownBy(() -> new Spread(hosts, 3, 2, 12_000, 0)).isInstanceOf(BadInput.class);
+        assertThatThrownBy(() -> new Spread(hosts, 3, 2, 0, 12_000, 0)).isInstanceOf(BadInput.class);
+    }
+
+    @Test
+    void theLedgersHostsComeBetweenSchedulersAndGenerators() {
+        List<String> hosts =
+                IntStream.rangeClosed(1, 7).mapToObj(n -> "127.0.0." + n).toList();
+        Spread spread = new Spread(hosts, 1, 1, 1, 12_000, 0);
+        var settings = new BenchSettings(Mix.FULL, 1, 1, 1, 400L, 1, 64, Duration.ofSeconds(1), null, null, 1, true);
+
+        assertThat(spread.cluster(settings).ledgerGroup(0))
+                .extracting(Server::host)
+                .containsExactly("127.0.0.3", "127.0.0.4", "127.0.0.5");
+        assertThat(IntStream.range(4, 7).mapToObj(spread::job))
+                .containsExactly(HostPart.Job.LEDGER, HostPart.Job.RECEIPTS, HostPart.Job.GENERATOR);
+        assertThat(spread.regionOf(6)).isZero();
+    }
+
+    @Test
+    void serviceIsBackFromTheSecondAfterTheLastThatMissedOverAThousandth() {
+        TrialWindow window = new TrialWindow(0, 0, 6_000_000, 0, TrialWindow.NEVER, 1_000_000, 1);
+        PlacementTally tally = new PlacementTally();
+        long[] covered = {1_000, 400, 1_000, 999, 1_000, 1_000};
+        for (int second = 0; second < covered.length; second++) {
+            tally.onCovered(window, second * 1_000_000L, covered[second]);
+        }
+        tally.onAnswered(window, 3_000_000, 31_000);
+        tally.onAnswered(window, 4_000_000, 29_000);
+
+        assertThat(Summary.of(tally, 1))
+                .containsEntry("decisions_per_s", 1_000L)
+                .extractingByKey("restart", InstanceOfAssertFactories.MAP)
+                .containsEntry("missed_each_second", List.of(0.6, 0.0, 0.002, 0.0, 0.0))
+                .containsEntry("back_after_s", 3);
     }
 
     private static HostPart part(String run, int host, HostPart.Job job, PlacementTally tally) {
