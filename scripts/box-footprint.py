@@ -25,7 +25,7 @@ from pathlib import Path
 HEARTHCAST = Path(__file__).resolve().parent.parent / "hearthcast"
 SEGMENTS, SEGMENT_BYTES, SEGMENT_S = 128, 2_000_000, 4
 FILM_CACHE_GB = 0.1  # a third of the film, so that the box has the rest to play from the network
-FILL_S, WARM_UP_S = 25, 20
+PATIENCE_S, WARM_UP_S = 300, 20
 DOWNLOADERS = 3
 PUBLISH_EVERY_S, RERANK_EVERY_S = 5, 300
 FIRST_ID, TITLES_PER_CALL = 256, 1_000
@@ -33,7 +33,9 @@ LADDER_KBPS = 4000, 2000, 1000, 400
 
 # As in Shelf.java, and the part of a cache that DiskCache and Shelf leave for shelves.
 FIRST_SHELF, BUNDLE, STRIPES, RUN, SHELF_SHARE = 1 << 30, 8, 32, 16, 0.9 * 0.94
-MANIFEST_BYTES = 1_000
+
+# As in Manifest.java. A box reads the head of one file of each title when it starts.
+MANIFEST_BYTES, MANIFEST_HEAD = 624, struct.Struct(">4sqi")
 
 processes = []
 done = threading.Event()
@@ -55,11 +57,20 @@ def start_box(cluster, data, *args, flags=""):
     return box, json.loads(box.stdout.readline())
 
 
+def wait_for(what, holds):
+    until = time.monotonic() + PATIENCE_S
+    while not holds():
+        if time.monotonic() > until:
+            raise SystemExit(f"waited {PATIENCE_S} s in vain for {what}")
+        time.sleep(1)
+
+
 def start_cluster(cluster):
     run("init", "--cluster", cluster)
     for role, count in ("control", 3), ("ledger", 3), ("origin", 1), ("scheduler", 2):
         for index in range(count):
             start(role, "--cluster", cluster, "--index", index, *(["--region", "local"] if role == "scheduler" else []))
+    wait_for("the servers", lambda: subprocess.run([HEARTHCAST, "status", "--cluster", cluster], capture_output=True).returncode == 0)
 
 
 def publish_film(cluster, package):
@@ -127,7 +138,7 @@ def stuff(cache, titles, room_bytes):
     bundles = [titles[at : at + BUNDLE] for at in range(0, len(titles), BUNDLE)]
     for bundle, stripe in random.sample(list(itertools.product(bundles, range(STRIPES))), len(bundles) * STRIPES):
         files = {
-            cache / f"segments/{title['id']}/{number}/{sequence}": track["segmentBytes"] + MANIFEST_BYTES
+            (title["id"], number, sequence): track["segmentBytes"] + MANIFEST_BYTES
             for title in bundle
             for number, track in enumerate(title["tracks"])
             for sequence in range(track["segments"])
@@ -136,9 +147,11 @@ def stuff(cache, titles, room_bytes):
         room_bytes -= sum(files.values())
         if room_bytes < 0:
             break
-        for path, size in files.items():
+        for (title, number, sequence), size in files.items():
+            path = cache / f"segments/{title}/{number}/{sequence}"
             path.parent.mkdir(parents=True, exist_ok=True)
             with path.open("wb") as file:
+                file.write(MANIFEST_HEAD.pack(b"HCM\1", title << 40 | number << 32 | sequence, size - MANIFEST_BYTES))
                 file.truncate(size)
         listed += struct.pack(">ii", FIRST_SHELF + bundle[0]["id"] // BUNDLE * STRIPES + stripe, -1)
     (cache / "shelves").write_bytes(listed + struct.pack(">I", crc32c(listed)))
@@ -178,9 +191,9 @@ def measure(folder, asked):
     cluster, data = folder / "cluster", folder / "box"
     start_cluster(cluster)
     publish_film(cluster, folder / "package")
-    box, _ = start_box(cluster, data, "--metrics", "127.0.0.1:0", "--cache-gb", FILM_CACHE_GB, flags=asked.flags)
+    box, info = start_box(cluster, data, "--metrics", "127.0.0.1:0", "--cache-gb", FILM_CACHE_GB, flags=asked.flags)
     _, viewer = start_box(cluster, folder / "viewer", "--slots", 0)
-    time.sleep(FILL_S)
+    wait_for("the box to copy its part of the film", lambda: metric(info, "box_cache_bytes") > 0.6 * FILM_CACHE_GB * 1e9)
     titles = [entry(FIRST_ID + number) for number in range(asked.titles)]
     load(cluster, titles)
     time.sleep(PUBLISH_EVERY_S)
@@ -194,6 +207,9 @@ def measure(folder, asked):
     began = time.monotonic()
     box, info = start_box(cluster, data, "--metrics", "127.0.0.1:0", "--cache-gb", cache_gb, flags=asked.flags)
     restart_s = time.monotonic() - began
+
+    if metric(info, "box_cache_bytes") < 0.6 * cache_gb * 1e9:
+        raise SystemExit("the box did not keep the cache that it was given")
 
     played = []
     with ThreadPoolExecutor(DOWNLOADERS + 3) as pool:
