@@ -69,7 +69,7 @@ final class BoxMetrics {
                     "identity",
                     () -> hasTwin.getAsBoolean()
                             ? "another box lends under the id " + host.id()
-                                    + ", so this one does not; if its folder is a copy, delete identity.json and identity.spare, and restart it"
+                                    + ", so this one does not; if it is a copy, delete identity.json and identity.spare, replace any --token with one of its own, and restart it"
                             : null);
             admin.health(
                     "usage", () -> lender == null ? null : lender.allowance().trouble());

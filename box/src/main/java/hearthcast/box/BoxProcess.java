@@ -34,7 +34,7 @@ public final class BoxProcess implements AutoCloseable {
 
     private static final String ON_A_COPY =
             "this data folder was copied or moved, so the box plays but lends nothing. Stop it. If the old folder will never"
-                    + " be used again, run the same command once with --moved; otherwise delete identity.json here, to enrol as"
+                    + " be used again, run the same command once with --moved; otherwise %sdelete identity.json here, to enrol as"
                     + " a new box. Then start it again";
 
     private interface Change {
@@ -60,7 +60,7 @@ public final class BoxProcess implements AutoCloseable {
         Path infoFile = dataDir.resolve(BoxInfo.FILE);
         orWarn(infoFile, () -> Files.deleteIfExists(infoFile));
 
-        if (Enrolment.isSecondBox(join, dataDir)) {
+        if (Enrolment.isSecondBox(join, dataDir, settings.token())) {
             Lender.leaveReceiptsToOriginal(dataDir);
         }
         if (settings.token() != null) {
@@ -70,9 +70,10 @@ public final class BoxProcess implements AutoCloseable {
         boolean isCopy = Enrolment.isCopy(join, dataDir);
         Lender lender = Lender.isNeeded(settings) ? new Lender(resources, loop, host, join, settings, isCopy) : null;
         if (lender != null && isCopy) {
-            LOG.warn("{}: {}", dataDir, ON_A_COPY);
+            String advice = ON_A_COPY.formatted(settings.token() == null ? "" : "give it a token of its own and ");
+            LOG.warn("{}: {}", dataDir, advice);
             if (admin != null) {
-                admin.health("folder", () -> ON_A_COPY);
+                admin.health("folder", () -> advice);
             }
         }
         resources.add(loop); // again, so that the core stops before its disks are closed

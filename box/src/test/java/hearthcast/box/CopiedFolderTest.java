@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.box.cli.BoxCommand;
 import hearthcast.box.receipts.FileReceiptStore;
+import hearthcast.client.enrolment.DeviceToken;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Balance;
@@ -62,6 +63,7 @@ class CopiedFolderTest implements Wiring {
     private WatchedLedger ledger;
     private Path original;
     private Path copy;
+    private DeviceToken token;
 
     @BeforeEach
     void startCluster() throws IOException {
@@ -135,6 +137,20 @@ class CopiedFolderTest implements Wiring {
     }
 
     @Test
+    void aCopyWithTheOriginalsTokenStaysACopyThoughItsIdentityIsDeleted() throws Exception {
+        lend(original);
+        copyFolder();
+        Files.delete(copy.resolve("identity.json"));
+        token = new DeviceToken(BoxInfo.read(original).id(), "ash", "never shown to control");
+
+        try (BoxProcess second = start(copy)) {
+            assertThat(page(second, "/health")).contains("copied or moved", "a token of its own");
+            assertThat(offersNothing(second)).isTrue();
+            assertThat(page(second, "/metrics")).contains("hearthcast_box_receipts_held 1");
+        }
+    }
+
+    @Test
     void aSecondBoxIsNoCopyThoughItsFirstStartCouldNotMakeItsSeal() throws Exception {
         lend(original);
         copyFolder();
@@ -201,7 +217,7 @@ class CopiedFolderTest implements Wiring {
                 Addresses.LOOPBACK,
                 null,
                 Addresses.toSocket(Addresses.LOOPBACK),
-                new Household(SLOTS, 1_000_000, 0, Hours.ALWAYS, Household.UNLIMITED)));
+                new Household(SLOTS, 1_000_000, 0, Hours.ALWAYS, Household.UNLIMITED), token));
     }
 
     /** With every attribute that a program can keep. */

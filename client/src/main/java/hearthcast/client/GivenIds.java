@@ -120,19 +120,15 @@ final class GivenIds {
 
         @Override
         public List<Title> titles() {
-            return give(listed.titles());
+            return listed.titles().stream()
+                    .map(ids::give)
+                    .sorted(Comparator.comparingInt(Title::id))
+                    .toList();
         }
 
         @Override
         public List<Title> editionsOf(String name) {
-            return give(listed.editionsOf(name));
-        }
-
-        private List<Title> give(List<Title> titles) {
-            return titles.stream()
-                    .map(ids::give)
-                    .sorted(Comparator.comparingInt(Title::id))
-                    .toList();
+            return listed.editionsOf(name).stream().map(ids::give).toList();
         }
     }
 }

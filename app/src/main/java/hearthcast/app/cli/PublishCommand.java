@@ -295,8 +295,7 @@ public final class PublishCommand extends OperatorCommand {
 
     private void tellOfFormerTops(Destination destination, String title, List<String> entries) {
         try {
-            destination.catalogue().editionsOf(title).stream()
-                    .sorted(Comparator.comparingInt(Title::id).reversed())
+            destination.catalogue().editionsOf(title).reversed().stream()
                     .skip(1)
                     .findFirst()
                     .flatMap(replaced -> FormerTops.notice(destination.store(), replaced, entries))

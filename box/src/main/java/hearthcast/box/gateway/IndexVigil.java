@@ -4,6 +4,7 @@ import hearthcast.client.CutOffException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -90,7 +91,8 @@ final class IndexVigil {
 
     boolean isSuperseded() {
         Title title = opened.title();
-        return fetcher.catalog().editionsOf(title.name()).stream().anyMatch(other -> other.id() > title.id());
+        List<Title> editions = fetcher.catalog().editionsOf(title.name());
+        return !editions.isEmpty() && editions.getLast().id() != title.id();
     }
 
     /** The longer a channel has stood still, the less often it is looked at. */

@@ -205,7 +205,7 @@ final class LiveMpd {
                         / (double) number(one, "timescale")))
                 .min()
                 .orElse(0);
-        if (cutMs < leastMs) {
+        if (first.startMs + cutMs < leastMs) {
             return null;
         }
         MpdEvents.startLater(first.element, cutMs);

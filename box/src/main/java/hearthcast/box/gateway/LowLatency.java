@@ -70,7 +70,7 @@ final class LowLatency {
             return new Found.Malformed(malformed);
         }
         Title newest = vigil.isSuperseded() ? titles.title(target, request.patience()) : null;
-        if (newest != null && newest.id() > title.id() && newest.programme() == title.programme()) {
+        if (newest != null && newest.id() != title.id() && newest.programme() == title.programme()) {
             return find(newest, request);
         }
         while (true) {

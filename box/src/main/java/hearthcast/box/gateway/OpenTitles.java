@@ -13,7 +13,6 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.viewer.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -372,7 +371,7 @@ final class OpenTitles {
     private @Nullable Title lastOf(String name, String programme) {
         return fetcher.catalog().editionsOf(name).stream()
                 .filter(edition -> isIn(edition, programme))
-                .max(Comparator.comparingInt(Title::id))
+                .reduce((_, later) -> later)
                 .orElse(null);
     }
 

@@ -141,6 +141,26 @@ class HandoverTest extends ChannelStage {
     }
 
     @Test
+    void aReplacedProgrammeEndsWithItsLastEditionThoughThatHasALowerId() throws Exception {
+        cluster.nextTitle.set(10);
+        onAir(encoder, "top.m3u8", 3);
+        FollowingPlayer watcher = new FollowingPlayer(cluster, "top.m3u8");
+        running.clear();
+        cluster.nextTitle.set(0);
+        publisher(encoder, "top.m3u8", false);
+        encode(3, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        pass(6_000);
+        running.clear();
+
+        publisher(encoder("b", 1), "top.m3u8", false);
+        pass(STEP_MS);
+
+        assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("b 900 0");
+        assertThat(watcher.reload().lastKey()).isEqualTo(3);
+    }
+
+    @Test
     void aSegmentAfterALeapKeepsTheIvThatItsNumberImplied() throws Exception {
         onAir(encoder, "top.m3u8", 6);
         running.clear();

@@ -40,6 +40,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,7 @@ public final class MemoryCluster
 
     public final AtomicInteger catalogRefreshes = new AtomicInteger();
 
+    private final List<Integer> listedIds = new CopyOnWriteArrayList<>();
     private final Map<Integer, Integer> terms = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> standbys = new ConcurrentHashMap<>();
     private final Set<Integer> sealed = ConcurrentHashMap.newKeySet();
@@ -275,6 +277,11 @@ public final class MemoryCluster
     }
 
     @Override
+    public boolean areKeepersInReach(int title) {
+        return isOutOfSight == null;
+    }
+
+    @Override
     public boolean isLost(int title) throws IOException {
         return isOutOfSight == null && newest(title).isEmpty();
     }
@@ -389,6 +396,7 @@ public final class MemoryCluster
     public void list(Title title) {
         Title listed = drawsNonces ? title.withNonce(nonce(title.id())) : title;
         titles.put(title.name(), listed);
+        listedIds.add(title.id());
         editions.put(title.id(), listed);
     }
 
@@ -488,7 +496,25 @@ public final class MemoryCluster
 
     @Override
     public Catalog catalog() {
-        return Catalog.of(editions.values());
+        Catalog byId = Catalog.of(editions.values());
+        return new Catalog() {
+            @Override
+            public Title title(int id) {
+                return byId.title(id);
+            }
+
+            @Override
+            public List<Title> titles() {
+                return byId.titles();
+            }
+
+            @Override
+            public List<Title> editionsOf(String name) {
+                return byId.editionsOf(name).stream()
+                        .sorted(Comparator.comparingInt(title -> listedIds.lastIndexOf(title.id())))
+                        .toList();
+            }
+        };
     }
 
     @Override

@@ -106,6 +106,7 @@ final class HeldTitles implements Catalog {
         return with(Grafting.fold(tree, kept::contains), rankedBelow);
     }
 
+    /** In the order of their publication, where the present one tells it. */
     private Stream<ListedTitle> editions(String name) {
         Map<String, List<Integer>> index = idsByName;
         if (index == null) {
@@ -116,7 +117,20 @@ final class HeldTitles implements Catalog {
             idsByName = made;
             index = made;
         }
-        return index.getOrDefault(name, List.of()).stream().map(this::read).filter(Objects::nonNull);
+        List<ListedTitle> all = index.getOrDefault(name, List.of()).stream()
+                .map(this::read)
+                .filter(Objects::nonNull)
+                .toList();
+        // A stale edition may not know yet that it has been replaced, but its successor does.
+        List<Integer> order = all.stream()
+                .filter(one -> !one.isReplaced())
+                .max(Comparator.comparingLong((ListedTitle one) -> all.stream()
+                                .filter(other -> one.predecessors().contains(other.title().id()))
+                                .count())
+                        .thenComparingInt(one -> one.title().id()))
+                .map(last -> Stream.concat(last.predecessors().stream(), Stream.of(last.title().id())).toList())
+                .orElse(List.of());
+        return all.stream().sorted(Comparator.comparingInt(one -> order.indexOf(one.title().id())));
     }
 
     /** A home asks only whether a title has been about for long enough to be on shelves, so all those get an even share. */

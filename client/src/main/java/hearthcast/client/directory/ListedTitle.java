@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param isReplaced whether it is kept only for players to finish
  * @param fallback empty if it has none
- * @param predecessors the ids of the editions that this one has replaced, and that players may still finish
+ * @param predecessors the ids of the editions that this one has replaced, and that players may still finish, oldest first
  */
 record ListedTitle(Title title, boolean isReplaced, String fallback, List<Integer> predecessors) {
     byte[] pack() {

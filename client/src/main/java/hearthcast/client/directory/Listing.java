@@ -10,6 +10,7 @@ import hearthcast.core.catalog.Topology;
 import hearthcast.protocol.auth.Keyring;
 import java.io.IOException;
 import java.security.PrivateKey;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,13 @@ public final class Listing implements SignedDirectory {
     /** The editions that names lead to, in order of id. The catalogue also has those that players are finishing. */
     public List<Title> titles() {
         return catalog().titles().stream().filter(this::isCurrent).toList();
+    }
+
+    /** Those of one name that can be played, in the order of their publication. */
+    public List<Title> editionsOf(String name) {
+        return catalog().editionsOf(name).stream()
+                .sorted(Comparator.comparing(Title::id, pages.byPublication()))
+                .toList();
     }
 
     /** Whether this edition's name still leads to it. */

@@ -3,6 +3,7 @@ package hearthcast.client.directory;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Title;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,12 @@ final class OpenPages {
 
     Catalog catalog() {
         return catalog;
+    }
+
+    /** Of one name's ids. Those from before stamps are alike. */
+    Comparator<Integer> byPublication() {
+        return Comparator.comparingLong(
+                id -> pageOf(id).stamps().getOrDefault(id, EditionStamps.NONE).listed());
     }
 
     @Nullable

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A server's {@link TitleTree}, and the pages that it was made from. Control and each scheduler make their own, so it never
  * travels between them. Immutable.
  *
- * @param replaced the ids of each name's replaced editions
+ * @param replaced the ids of each name's replaced editions, in the order of their publication
  */
 record WholeTree(TitleTree top, Map<Integer, CatalogPage> pages, Map<String, List<Integer>> replaced) {
     static final WholeTree NONE = new WholeTree(Bare.RANGE, Map.of(), Map.of());
@@ -35,6 +35,8 @@ record WholeTree(TitleTree top, Map<Integer, CatalogPage> pages, Map<String, Lis
         Map<Integer, CatalogPage> next = new TreeMap<>(open.values());
         Map<String, List<Integer>> nextReplaced = new HashMap<>();
         next.values().forEach(page -> addReplaced(page, nextReplaced));
+        // Ids may fall where two lines of control's restores have been merged.
+        nextReplaced.values().forEach(ids -> ids.sort(open.byPublication()));
         NavigableSet<Integer> changed = new TreeSet<>(differing(pages, next).toList());
         differing(replaced, nextReplaced)
                 .map(open::titleNamed)

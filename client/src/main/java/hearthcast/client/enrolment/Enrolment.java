@@ -109,11 +109,19 @@ public final class Enrolment {
 
     /**
      * Whether identity.json has been deleted in a copy, which is the owner's word that the original is still in use. Call while
-     * holding the folder's lock, and before enrolling.
+     * holding the folder's lock, and before enrolling. With the original's token it would get the original's id, so then the file is
+     * put back, and it stays a copy.
      */
-    public static boolean isSecondBox(JoinFile join, Path dataDir) throws IOException {
-        IdentityFile.Stored left = new IdentityFile(dataDir, join.cluster()).leftBehind();
-        return left != null && isOfAnotherFolder(left, dataDir);
+    public static boolean isSecondBox(JoinFile join, Path dataDir, @Nullable DeviceToken token) throws IOException {
+        IdentityFile file = new IdentityFile(dataDir, join.cluster());
+        IdentityFile.Stored left = file.leftBehind();
+        if (left == null || !isOfAnotherFolder(left, dataDir)) {
+            return false;
+        }
+        if (token != null && token.home() == left.credentials().id()) {
+            file.write(left.credentials(), left.marks());
+        }
+        return !file.exists();
     }
 
     private static boolean isOfAnotherFolder(IdentityFile.Stored stored, Path dataDir) throws IOException {

@@ -63,6 +63,9 @@ public record TitleIndex(
     /** Likewise: the text for all who joined earlier, which goes on from what they have had. */
     public static final String SEQUEL_NOTE = "sequel ";
 
+    /** Of a programme that began while its channel's last index was out of reach, and has yet to get that past back. */
+    public static final String PROLOGUE_NOTE = "prologue";
+
     private static final int FIRST_FORMAT = 1;
 
     /**

@@ -89,6 +89,29 @@ class ExcerptTest {
     }
 
     @Example
+    void bothHaveANamesEditionsInTheOrderOfTheirPublicationWhereMergedRestoresMadeIdsFall() throws IOException {
+        List<Title> published = List.of(title(9, "tv"), title(7, "tv"), title(3, "tv"));
+        Map<Integer, EditionStamps> stamps = new HashMap<>();
+        published.forEach(title -> stamps.put(title.id(), EditionStamps.NONE.listedAt(1 + stamps.size())));
+
+        Excerpt home = whole(Map.of(
+                0,
+                new CatalogPage(
+                        Map.of(3, published.getLast()),
+                        Map.of(7, "tv", 9, "tv"),
+                        Set.of(),
+                        Map.of(7, published.get(1), 9, published.getFirst()),
+                        Map.of(),
+                        Map.of(),
+                        Map.of(),
+                        stamps,
+                        Map.of())));
+
+        assertThat(home.catalog().editionsOf("tv")).isEqualTo(published);
+        assertThat(listing.editionsOf("tv")).isEqualTo(published);
+    }
+
+    @Example
     void namesWithOneHashAreToldApart() throws IOException {
         Excerpt home = whole(pagesOf(List.of(title(0, "Aa"), title(1, "BB"))));
 

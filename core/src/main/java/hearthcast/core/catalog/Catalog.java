@@ -17,7 +17,7 @@ public interface Catalog {
     /** In order of id. */
     List<Title> titles();
 
-    /** Those of one name, replaced ones too. */
+    /** Those of one name, replaced ones too. A home's are in the order of their publication, which ids need not be. */
     default List<Title> editionsOf(String name) {
         return titles().stream().filter(title -> title.name().equals(name)).toList();
     }

@@ -36,13 +36,17 @@ public record Inventory(boolean hasEnded, Set<Long> listed) {
 
     /** Null unless it is an index that this version reads. */
     public static @Nullable Inventory of(@Nullable Segment signed) {
-        if (signed == null) {
-            return null;
-        }
-        int title = SegmentKey.title(SegmentCodec.key(signed));
+        TitleIndex index = indexIn(signed);
+        return signed == null || index == null ? null : of(index, SegmentKey.title(SegmentCodec.key(signed)));
+    }
+
+    private static Inventory of(TitleIndex index, int title) {
+        return new Inventory(index.hasEnded(), index.keys(title).boxed().collect(Collectors.toSet()));
+    }
+
+    private static @Nullable TitleIndex indexIn(@Nullable Segment signed) {
         try {
-            TitleIndex index = TitleIndex.fromBytes(signed.content());
-            return new Inventory(index.hasEnded(), index.keys(title).boxed().collect(Collectors.toSet()));
+            return signed == null ? null : TitleIndex.fromBytes(signed.content());
         } catch (IOException _) {
             return null;
         }
@@ -50,8 +54,12 @@ public record Inventory(boolean hasEnded, Set<Long> listed) {
 
     /** By the newest index on this disk. */
     static @Nullable Inventory at(OriginStore store, int title) throws IOException {
+        return of(newestIndex(store, title));
+    }
+
+    private static @Nullable Segment newestIndex(OriginStore store, int title) throws IOException {
         NavigableSet<Long> indexes = store.stock(title, TrackLayout.INDEX_TRACK);
-        return indexes.isEmpty() ? null : of(store.read(indexes.last()));
+        return indexes.isEmpty() ? null : store.read(indexes.last());
     }
 
     /** By the newest index of the first of these origins that shows one. */
@@ -72,7 +80,7 @@ public record Inventory(boolean hasEnded, Set<Long> listed) {
 
     /**
      * The editions that published live titles need, of those that this origin keeps, whether or not anyone publishes or
-     * watches them. Where it cannot read a title's index, that is all of its name. An old index errs on the safe side, since an
+     * watches them. Where it cannot read a title's index, or that awaits an earlier one, that is all of its name. An old index errs on the safe side, since an
      * edition inherits only at its start.
      */
     static Set<Integer> neededEditions(Listing listing, OriginStore store, IntPredicate isKept) throws IOException {
@@ -86,8 +94,11 @@ public record Inventory(boolean hasEnded, Set<Long> listed) {
             // This directory may be behind, and a later edition may need this one.
             needed.add(title.id());
             List<Integer> ofName = isKept.test(title.id()) ? earlier.getOrDefault(title.name(), List.of()) : List.of();
-            Inventory inventory = ofName.isEmpty() ? null : at(store, title.id());
-            needed.addAll(inventory == null ? ofName : inventory.editions());
+            TitleIndex index = ofName.isEmpty() ? null : indexIn(newestIndex(store, title.id()));
+            needed.addAll(
+                    index == null || index.notes().containsKey(TitleIndex.PROLOGUE_NOTE)
+                            ? ofName
+                            : of(index, title.id()).editions());
         }
         return needed;
     }

@@ -41,8 +41,12 @@ final class IndexAge {
      * where origins or the index are of 0.6.0.
      */
     static long ms(TitleIndex index, Map<Integer, Long> clocks, InstantSource calendar) {
+        return ms(index.notes().getOrDefault(NOTE, ""), index.writtenMs(), clocks, calendar);
+    }
+
+    static long ms(String note, long writtenMs, Map<Integer, Long> clocks, InstantSource calendar) {
         List<Long> ages = new ArrayList<>();
-        for (String noted : index.notes().getOrDefault(NOTE, "").split(" ", -1)) {
+        for (String noted : note.split(" ", -1)) {
             String[] fields = noted.split("=", 2);
             Long nowMs = noted.isEmpty() ? null : clocks.get(Integer.valueOf(fields[0]));
             if (nowMs != null) {
@@ -51,7 +55,7 @@ final class IndexAge {
         }
         if (ages.size() % 2 == 0) {
             // A publisher of 0.4.0 does not date its indexes.
-            ages.add(index.writtenMs() == 0 ? 0 : calendar.millis() - index.writtenMs());
+            ages.add(writtenMs == 0 ? 0 : calendar.millis() - writtenMs);
         }
         return Math.max(0, ages.stream().sorted().toList().get(ages.size() / 2));
     }

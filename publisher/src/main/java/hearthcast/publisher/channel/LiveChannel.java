@@ -57,7 +57,7 @@ public final class LiveChannel {
     private static final long CONFIRMATION_MS = 2_000;
 
     /** How long the rest of them get to start, if a leap would cost those who are watching a long past. */
-    private static final long RETURN_MS = 30_000;
+    static final long RETURN_MS = 30_000;
 
     /** The same for standbys to tell control, after a crash of the origins, that they have written nothing. */
     private static final long STAND_DOWN_MS = 6_000;
@@ -99,6 +99,7 @@ public final class LiveChannel {
     private final LiveEnv env;
     private final Consumer<String> notices;
     private final Rivals rivals;
+    private final Reunion reunion;
 
     private volatile @Nullable Title title;
     private volatile @Nullable Listed listed;
@@ -127,6 +128,15 @@ public final class LiveChannel {
 
     /** The edition that a running publisher has moved to and has yet to list, and since when the origins are in doubt. */
     private @Nullable Title successor;
+
+    /** The same programme with its prologue, in an edition that has yet to be listed. */
+    private @Nullable LiveStream reunited;
+
+    /** What a standby has given up waiting for, when it starts the channel. */
+    private @Nullable Prologue unread;
+
+    /** Whether the channel has ended without its prologue. */
+    private boolean isRecordingShort;
 
     private long doubtedMs = Long.MAX_VALUE;
     private long sinceMs = Long.MAX_VALUE;
@@ -177,6 +187,7 @@ public final class LiveChannel {
         this.standby = standby;
         this.notices = notices;
         this.rivals = new Rivals(destination.fence());
+        this.reunion = new Reunion(destination, name, env, notices);
         this.stream = newStream();
         this.lookout = stream.newLookout();
         this.starting =
@@ -194,6 +205,10 @@ public final class LiveChannel {
 
     /** A line for the operator. */
     public String status() {
+        if (isRecordingShort) {
+            return "Waiting for the origins that have the first part of " + name
+                    + "'s recording. If this is stopped, run it again once they are back";
+        }
         return switch (state) {
             case PUBLISHING -> stream.status();
             case STANDING_BY -> "Standing by for " + name;
@@ -241,7 +256,7 @@ public final class LiveChannel {
         }
         List<Title> editions = destination.catalogue().editionsOf(name);
         return editions.stream().anyMatch(mine::isSameEdition)
-                && editions.stream().allMatch(edition -> edition.id() <= mine.id() || edition.live());
+                && editions.stream().dropWhile(edition -> !mine.isSameEdition(edition)).allMatch(Title::live);
     }
 
     /**
@@ -255,7 +270,21 @@ public final class LiveChannel {
             throw unwelcome;
         }
         sinceMs = Math.min(sinceMs, nowMs);
-        followCatalogue(nowMs);
+        if (state == State.ENDED) {
+            isRecordingShort = isRecordingShort && !reunion.completeRecording(stream.live(), nowMs);
+        } else {
+            followCatalogue(nowMs);
+            step(nowMs);
+        }
+        return isRecordingShort ? State.PUBLISHING : state;
+    }
+
+    private void end(boolean lacksPrologue) {
+        state = State.ENDED;
+        isRecordingShort = lacksPrologue;
+    }
+
+    private void step(long nowMs) throws IOException {
         try {
             switch (state) {
                 case STARTING -> start(nowMs);
@@ -271,7 +300,6 @@ public final class LiveChannel {
             }
             throw e;
         }
-        return state;
     }
 
     private void publish(long nowMs) throws IOException {
@@ -279,16 +307,26 @@ public final class LiveChannel {
         if (next != null) {
             if (stream.prepare(nowMs) && stream.hasNews(nowMs)) {
                 // No standby can claim an edition that an origin does not vouch for.
-                list(next, new Predecessor(idOf(title)), nowMs);
+                list(stream, next, new Predecessor(idOf(title)), nowMs);
             }
+            return;
+        }
+        if (reunited != null) {
+            reunite(reunited, nowMs);
             return;
         }
         try {
             if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
-                state = State.ENDED;
+                end(stream.prologue() != null);
             }
             endCheck = stream.isEnding(nowMs) ? endCheck : null;
             doubtedMs = Long.MAX_VALUE;
+            LiveStream whole = stream.reunite(reunion, this::newStream, destination, nowMs);
+            if (whole != null) {
+                reunion.putOff(nowMs);
+                whole.moveTo(destination.catalogue().beginTakeover(name));
+                reunited = whole;
+            }
         } catch (TermUnknown e) {
             doubtedMs = Math.min(doubtedMs, nowMs);
             if (nowMs - doubtedMs < CONFIRMATION_MS) {
@@ -307,6 +345,17 @@ public final class LiveChannel {
             successor = stream.moveTo(edition);
             notices.accept(
                     name + " goes on in a new edition, since an origin has restarted and no other can vouch for it");
+        }
+    }
+
+    /** Should it fail, the channel goes on as it was. */
+    private void reunite(LiveStream whole, long nowMs) throws IOException {
+        reunited = null;
+        if (whole.prepare(nowMs) && whole.hasNews(nowMs)) {
+            list(whole, whole.edition(), new Predecessor(idOf(title)), nowMs);
+            notices.accept(name + " has its past again, in a new edition");
+        } else {
+            reunited = whole;
         }
     }
 
@@ -348,10 +397,11 @@ public final class LiveChannel {
     }
 
     /** Sends the window of the edition that the stream has moved to, and lists that in place of the present one. */
-    private void list(Title next, Predecessor after, long nowMs) throws IOException {
-        stream.poll(destination, nowMs);
+    private void list(LiveStream moved, Title next, Predecessor after, long nowMs) throws IOException {
+        moved.poll(destination, nowMs);
         Title own = written(next);
         destination.catalogue().list(next, after);
+        stream = moved;
         stream.writeInTerm(0);
         title = own;
         successor = null;
@@ -409,11 +459,13 @@ public final class LiveChannel {
             while (state == State.STARTING && (start.replacesRecording() || isReady(nowMs))) {
                 try {
                     if (start.replacesRecording()) {
-                        state = start.sendReplacement(nowMs) ? state : State.ENDED;
+                        if (!start.sendReplacement(nowMs)) {
+                            end(stream.prologue() != null);
+                        }
                         return;
                     }
                     if (start.repeatsRecording(nowMs)) {
-                        leaveRecording(nowMs);
+                        leaveRecording(start, nowMs);
                         return;
                     }
                     title = stream.equals(start.stream()) ? written(start.proceed(nowMs)) : null;
@@ -444,11 +496,11 @@ public final class LiveChannel {
     }
 
     /** The encoder first gets the usual time to return, as with the next event. */
-    private void leaveRecording(long nowMs) {
+    private void leaveRecording(LiveStart start, long nowMs) {
         tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
         if (stream.isEnding(nowMs)) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
-            state = State.ENDED;
+            end(start.leavesPrologue());
         }
     }
 
@@ -484,7 +536,8 @@ public final class LiveChannel {
             tellOnce(LiveStart.waitsToReplace(name));
             lookout.sample(nowMs);
         } else if (isDue) {
-            stream = newStream();
+            stream = newStream().awaiting(unread);
+            tellOnce(unread == null ? "" : Reunion.begins(name));
             begun = true;
             sinceMs = nowMs;
         }
@@ -526,6 +579,8 @@ public final class LiveChannel {
         known = null;
         pages = new PageCache();
         successor = null;
+        reunited = null;
+        unread = null;
         endCheck = null;
         doubtedMs = Long.MAX_VALUE;
         onMoved(nowMs);
@@ -639,7 +694,7 @@ public final class LiveChannel {
                 stream.poll(destination, nowMs, () -> mayEnd(nowMs));
             } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS) {
                 notices.accept(notice + " in a new edition, since an origin is out of reach or has restarted");
-                list(stream.moveTo(fresh.id), fresh.after, nowMs);
+                list(stream, stream.moveTo(fresh.id), fresh.after, nowMs);
             } else {
                 onMoved(nowMs);
             }
@@ -689,7 +744,8 @@ public final class LiveChannel {
         if (stored == null && nowMs - sinceMs < START_GRACE_MS) {
             return false; // A publisher that is well needs this long to find that its edition is lost.
         }
-        if (index == null && nowMs - sinceMs < RETURN_MS && !destination.store().isLost(watched.id())) {
+        boolean isAway = index == null && !destination.store().isLost(watched.id());
+        if (isAway && nowMs - sinceMs < RETURN_MS) {
             return false;
         }
         // With no index to go on from, it begins another programme.
@@ -697,7 +753,11 @@ public final class LiveChannel {
             boolean isOver = index != null && sawItRun && !isEncoderRunning();
             endedId = watched.id();
             title = isOver ? watched : null;
-            state = isOver ? State.ENDED : State.STARTING;
+            unread = isAway ? new Prologue(watched.id(), true) : null;
+            state = State.STARTING;
+            if (isOver) {
+                end(Prologue.of(index) != null);
+            }
             onMoved(nowMs);
             return false;
         }

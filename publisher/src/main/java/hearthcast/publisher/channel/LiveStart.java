@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveStart {
     /** A channel that has stood still for this long has lost its viewers, and what comes now is another programme. */
-    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+    static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
 
     /** An encoder with a dead rung is taken for finished only once that has been silent for a while. */
     private static final long END_SHOWS_MS = 60_000;
@@ -57,6 +57,8 @@ final class LiveStart {
     private boolean finishesEvent;
     /** Whether an origin that is out of reach may have the channel's end. */
     private boolean isEndHidden;
+    /** The channel's edition, if the last look for its index found that or a page out of reach. */
+    private @Nullable Prologue unread;
 
     LiveStart(
             Destination destination,
@@ -120,9 +122,14 @@ final class LiveStart {
         }
         if (!repeats) {
             recording = null;
-            stream = streams.get();
+            stream = streams.get().awaiting(lacking == null ? null : lacking.prologue());
         }
         return repeats;
+    }
+
+    /** Whether the recording that it has repeated still lacks its prologue. */
+    boolean leavesPrologue() {
+        return recording != null && recording.prologue() != null;
     }
 
     boolean replacesRecording() {
@@ -214,6 +221,13 @@ final class LiveStart {
                 return adopt(running, nowMs);
             }
             requireNoHiddenEnd();
+            if (!Objects.equals(unread, stream.prologue())) {
+                stream = streams.get().awaiting(unread);
+                return null;
+            }
+            if (unread != null) {
+                notices.accept(Reunion.begins(name));
+            }
             return stream.start(destination, name, nowMs);
         }
         Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
@@ -258,6 +272,7 @@ final class LiveStart {
     /** Shuts out its publisher, if that can be done. */
     private @Nullable Running findRunning() throws IOException {
         Title title = destination.catalogue().currentNow(name);
+        unread = null;
         Running seen = title == null || !title.live()
                 ? null
                 : read(title, destination.store().newest(title.id()), false);
@@ -267,11 +282,23 @@ final class LiveStart {
 
     private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
         TitleIndex head = LiveStream.readHead(destination, newest);
-        if (head == null || head.hasEnded() || (isAbandoned(title, head) && !finishesEvent)) {
+        if (head == null) {
+            unread = destination.store().isLost(title.id()) ? null : new Prologue(title.id(), false);
             return null;
         }
-        TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
-        return stream.source().canFollow(index) ? new Running(title, index, newest, isClaimed) : null;
+        if (head.hasEnded() || (isAbandoned(title, head) && !finishesEvent)) {
+            return null;
+        }
+        try {
+            TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
+            return stream.source().canFollow(index) ? new Running(title, index, newest, isClaimed) : null;
+        } catch (Pager.Missing e) {
+            if (destination.fence().areKeepersInReach(title.id())) {
+                throw e;
+            }
+            unread = new Prologue(title.id(), false);
+            return null;
+        }
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {

@@ -29,6 +29,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +106,7 @@ public final class LiveStream {
 
     private List<LiveTrack.Taken> clocked = List.of();
 
+    private @Nullable Prologue prologue;
     private boolean isEndAudited;
     private long indexedAtMs;
     private boolean isListed;
@@ -154,6 +157,47 @@ public final class LiveStream {
     /** A fresh view of the same source, to look at and never to take from. Its folder need not be there just now. */
     LiveSource newLookout() {
         return new LiveSource(new LiveTitle(live.source, live.calendar, _ -> {}));
+    }
+
+    /** Call before it reads anything, if its programme is to begin without its channel's past. */
+    LiveStream awaiting(@Nullable Prologue past) {
+        prologue = past;
+        live.needsRoom = past != null;
+        return this;
+    }
+
+    @Nullable
+    Prologue prologue() {
+        return prologue;
+    }
+
+    /**
+     * Call after a poll that has sent all. Once the prologue has been found, it gives a stream that has it too, and that has to go on
+     * in a new edition. This one is none the worse if that comes to nothing.
+     */
+    @Nullable
+    LiveStream reunite(Reunion reunion, Supplier<LiveStream> streams, Destination destination, long nowMs)
+            throws IOException {
+        Reunion.Outcome outcome = prologue == null || source.hasEnded() || !prologue.equals(Prologue.of(lastIndex))
+                ? null
+                : reunion.poll(live, listing().title().id(), lastIndex(), nowMs);
+        if (outcome == null) {
+            return null;
+        }
+        TitleIndex joined = outcome.joined();
+        if (joined == null) {
+            prologue = outcome.rest();
+            dirty = true;
+            published = Map.of();
+            return null;
+        }
+        LiveStream fresh = streams.get();
+        fresh.live.reserveTracks(outcome.tracks());
+        return leapTo(fresh, joined, destination, false, nowMs);
+    }
+
+    LiveTitle live() {
+        return live;
     }
 
     LiveSource source() {
@@ -265,6 +309,10 @@ public final class LiveStream {
         return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
     }
 
+    Title edition() {
+        return listing().title();
+    }
+
     boolean hasEdition() {
         return listing != null;
     }
@@ -282,6 +330,7 @@ public final class LiveStream {
         offeredIndex = index;
         clocks = index.notes().getOrDefault(IndexAge.NOTE, "");
         lateMs = IndexAge.lateMs(index);
+        prologue = Prologue.of(index);
         pager.adopt(index);
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
@@ -382,7 +431,12 @@ public final class LiveStream {
 
     /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
-        TitleIndex own = Objects.requireNonNull(offeredIndex);
+        return leapTo(fresh, Objects.requireNonNull(offeredIndex), destination, isWindowLost, nowMs);
+    }
+
+    private LiveStream leapTo(
+            LiveStream fresh, TitleIndex own, Destination destination, boolean isWindowLost, long nowMs)
+            throws IOException {
         long ageMs = IndexAge.missedMs(
                 own, destination.store().clocks(listing().title().id()), env.calendar());
         Adoption from =
@@ -524,14 +578,18 @@ public final class LiveStream {
     }
 
     private static long longestPlaylistMs(TitleIndex index) {
-        return index.playlists().values().stream()
-                .map(text -> PlaylistLine.split(text).stream()
-                        .filter(line -> line.tag().equals("EXTINF"))
-                        .mapToDouble(line -> 1000 * PlaylistReader.number(line.value()))
-                        .summaryStatistics())
+        return durations(index.playlists())
                 .mapToLong(durations -> Math.round(durations.getSum() + Math.max(0, durations.getMax())))
                 .max()
                 .orElse(0);
+    }
+
+    private static Stream<DoubleSummaryStatistics> durations(Map<String, String> playlists) {
+        return playlists.values().stream()
+                .map(text -> PlaylistLine.split(text).stream()
+                        .filter(line -> line.tag().equals("EXTINF"))
+                        .mapToDouble(line -> 1000 * PlaylistReader.number(line.value()))
+                        .summaryStatistics());
     }
 
     private List<LiveTrack> tracks() {
@@ -571,6 +629,12 @@ public final class LiveStream {
         if (lateMs > 0) {
             notes.put(IndexAge.LATE_NOTE, Long.toString(lateMs));
         }
+        if (prologue != null && prologue.beginning() == null) {
+            long listedMs = durations(texts).mapToLong(all -> (long) all.getSum()).max().orElse(0);
+            prologue = prologue.from(new Prologue.Beginning(
+                    listing().title().id(), listedMs + lateMs, env.calendar().millis(), clocks));
+        }
+        notes.compute(TitleIndex.PROLOGUE_NOTE, (_, _) -> prologue == null ? null : prologue.toNote());
         TitleIndex whole = new TitleIndex(
                 entries().getFirst(),
                 texts,

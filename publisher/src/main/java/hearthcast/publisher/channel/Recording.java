@@ -52,10 +52,14 @@ final class Recording {
     private final Map<Long, Mark> metAt = new HashMap<>();
     private final boolean hasEnded;
     private final boolean hasLeapt;
+    private final @Nullable Prologue prologue;
 
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
         this.edition = edition;
+        this.prologue = Prologue.of(index);
+        // A prologue's sequences may be the higher ones.
+        int firstOwn = Integer.parseInt(index.notes().getOrDefault(Reunion.JOINED_NOTE, "0"));
         Set<String> named = new HashSet<>();
         index.playlists().forEach((path, text) -> {
             if (text.contains("#EXTINF")) {
@@ -83,7 +87,7 @@ final class Recording {
                     listed.add(mark);
                 }
 
-                if (top == Track.NONE || piece.track() == top) {
+                if ((top == Track.NONE || piece.track() == top) && SegmentKey.title(piece.key(edition)) >= firstOwn) {
                     ofTop.put(SegmentKey.of(edition, piece.track(), piece.sequence()), mark);
                 }
             }
@@ -99,6 +103,11 @@ final class Recording {
 
     boolean hasEnded() {
         return hasEnded;
+    }
+
+    @Nullable
+    Prologue prologue() {
+        return prologue;
     }
 
     /** Takes note of what the encoder lists. */

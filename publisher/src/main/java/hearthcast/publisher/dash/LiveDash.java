@@ -2,6 +2,7 @@ package hearthcast.publisher.dash;
 
 import hearthcast.origin.source.Urls;
 import hearthcast.publisher.live.Adoption;
+import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.LiveManifest;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
@@ -62,7 +63,7 @@ public final class LiveDash implements LiveManifest {
         this.links = new MpdLinks(title.source, file.file().path(), title.notices);
         this.indexed = new IndexedFiles(title);
         this.players = new PlayersMpd(title, file.file().path());
-        this.timeline = new LiveTimeline(players, title.calendar);
+        this.timeline = new LiveTimeline(players, title.calendar, title.needsRoom ? Joint.ROOM_MS : 0);
         this.lanes = new LiveLanes(title, file.file().path());
         this.intake = new LiveIntake(title, timeline, players, lanes);
         this.past = new MissedPast(title, timeline, players);

@@ -249,7 +249,7 @@ final class LivePeriod {
         }
     }
 
-    private static void follow(Element set, @Nullable LivePeriod before) {
+    static void follow(Element set, @Nullable LivePeriod before) {
         for (Element property : Xml.children(set, "SupplementalProperty")) {
             if (!property.getAttribute("schemeIdUri").matches(FOLLOWS)) {
                 continue;
@@ -271,27 +271,8 @@ final class LivePeriod {
         if (one.initialization != null) {
             template.setAttribute("initialization", folder + "init.mp4");
         }
-        Element timeline = Xml.add(template, "SegmentTimeline");
-        Element run = null;
-        Cut before = null;
-        int repeats = 0;
-        for (Cut cut : one.cuts) {
-            if (cut.isLate && !withLate) {
-                continue;
-            }
-            if (run != null
-                    && before != null
-                    && cut.time == before.time + before.duration
-                    && cut.duration == before.duration) {
-                run.setAttribute("r", Integer.toString(++repeats));
-            } else {
-                run = Xml.add(timeline, "S");
-                run.setAttribute("t", Long.toString(cut.time));
-                run.setAttribute("d", Long.toString(cut.duration));
-                repeats = 0;
-            }
-            before = cut;
-        }
+        TimelineWriter timeline = new TimelineWriter(template);
+        one.cuts.stream().filter(cut -> withLate || !cut.isLate).forEach(cut -> timeline.add(cut.time, cut.duration));
     }
 
     private String folder(Series one) {

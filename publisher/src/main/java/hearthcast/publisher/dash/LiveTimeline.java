@@ -44,6 +44,7 @@ final class LiveTimeline {
     private final PlayersMpd players;
     private final InstantSource calendar;
     private final LiveEdge edge;
+    private final long roomMs;
 
     /** Those of this run that are listed, by key. */
     private final Map<String, SourcePeriod> sources = new HashMap<>();
@@ -66,7 +67,9 @@ final class LiveTimeline {
     private boolean continuesAdopted;
     private boolean leaps;
 
-    LiveTimeline(PlayersMpd players, InstantSource calendar) {
+    /** @param roomMs how long before the first encoder's the players' timeline starts */
+    LiveTimeline(PlayersMpd players, InstantSource calendar, long roomMs) {
+        this.roomMs = roomMs;
         this.players = players;
         this.calendar = calendar;
         this.edge = new LiveEdge(calendar);
@@ -165,8 +168,8 @@ final class LiveTimeline {
         onListed(mpd, nowMs);
         isSplicing = !players.periods().isEmpty();
         if (!isSplicing) {
-            players.startAt(edge.ownStartMs());
-            shiftMs = 0;
+            shiftMs = Math.clamp(edge.ownStartMs(), 0, roomMs);
+            players.startAt(edge.ownStartMs() - shiftMs);
             floorMs = NO_TIME;
         } else {
             long edgeMs = edge.listedMs(nowMs);
@@ -214,7 +217,7 @@ final class LiveTimeline {
     void setClock(long aheadMs) {
         edge.setClock(aheadMs);
         if (players.periods().isEmpty()) {
-            players.startAt(edge.ownStartMs());
+            players.startAt(edge.ownStartMs() - shiftMs);
         } else if (isSplicing) {
             shiftMs = edge.ownStartMs() - players.startMs();
         }

@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,11 +130,11 @@ final class LiveWindow {
                     && lines.stream().noneMatch(line -> line.tag().equals("EXT-X-GAP"));
         }
 
-        Entry after(Leap leap) {
+        Entry after(long numbers, long breaks) {
             return new Entry(
-                    sequence + leap.numbers(),
+                    sequence + numbers,
                     sourceSequence,
-                    discontinuities + leap.breaks(),
+                    discontinuities + breaks,
                     discontinuous,
                     state,
                     mapKeys,
@@ -507,16 +508,37 @@ final class LiveWindow {
         return left;
     }
 
-    /** Starts from the text that another publisher gave players, whose files have been adopted, and returns its segments. */
-    List<LivePast.Had> adopt(String path, String text, Adoption from) {
-        Leap ahead = from.leap();
-        Playlist published = PublishedNames.read(path, text);
+    /**
+     * The text of two published playlists, one after the other. It is all that this window is used for.
+     *
+     * @param cut how many of the later one's segments are left out
+     * @param numbers how much higher its others are numbered, with {@code breaks} more discontinuities before them
+     */
+    String joined(Playlist earlier, Playlist later, int cut, long numbers, long breaks) {
+        List<Entry> before = readPublished(earlier, _ -> null).entries;
+        Reading reading = readPublished(later, _ -> null);
+        List<Entry> after = without(reading.entries, cut);
+        Entry seam = after.getFirst().after(numbers, breaks).asSeam();
+        List<Entry> all = new ArrayList<>();
+        for (Entry entry : before) {
+            Entry last = before.getLast();
+            all.add(entry.after(seam.sequence - 1 - last.sequence, seam.discontinuities - 1 - last.discontinuities));
+        }
+        all.add(seam);
+        after.stream().skip(1).forEach(entry -> all.add(entry.after(numbers, breaks)));
+        asWritten = reading.all;
+        trailer = reading.lines;
+        targetDurationS = Math.max(earlier.number("EXT-X-TARGETDURATION"), later.number("EXT-X-TARGETDURATION"));
+        return text(splice(all)) + (later.isEnded() ? "#EXT-X-ENDLIST\n" : "");
+    }
+
+    private Reading readPublished(Playlist published, Function<Reference, @Nullable Placed> places) {
         long number = published.number("EXT-X-MEDIA-SEQUENCE");
         Map<Integer, Listed> placedTags = new HashMap<>();
         Map<Long, Placed> segments = new HashMap<>();
         for (Item item : published.items()) {
             Reference file = item.reference();
-            Placed placed = file == null || item.gap() ? null : title.files.find(file.path(), file.offset());
+            Placed placed = file == null || item.gap() ? null : places.apply(file);
             if (item.line().isUri()) {
                 segments.put(number++, placed);
             } else if (placed != null) {
@@ -527,9 +549,17 @@ final class LiveWindow {
         Reading reading =
                 new Reading(published, new LiveTags.Placing(placedTags, Map.of()), segments, null, false, null);
         published.items().forEach(reading::add);
+        return reading;
+    }
+
+    /** Starts from the text that another publisher gave players, whose files have been adopted, and returns its segments. */
+    List<LivePast.Had> adopt(String path, String text, Adoption from) {
+        Leap ahead = from.leap();
+        Playlist published = PublishedNames.read(path, text);
+        Reading reading = readPublished(published, file -> title.files.find(file.path(), file.offset()));
         carried = ahead == null
                 ? reading.entries
-                : reading.entries.stream().map(entry -> entry.after(ahead)).toList();
+                : reading.entries.stream().map(entry -> entry.after(ahead.numbers(), ahead.breaks())).toList();
         if (!carried.isEmpty()) {
             sequel.adopt(path, from.index(), carried.getFirst().sequence, ahead);
         }

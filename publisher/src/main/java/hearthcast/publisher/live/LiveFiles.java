@@ -205,8 +205,7 @@ public final class LiveFiles {
     /** Takes on the files of another publisher's index, which stay for {@code playlistMs} unless they are listed. */
     public synchronized void adopt(TitleIndex index, long playlistMs) {
         Optional.ofNullable(index.notes().get(SPENT_NOTE)).ifPresent(spent::adopt);
-        knowsStock = index.promising().isEmpty()
-                && index.notes().keySet().stream().noneMatch(note -> note.startsWith(LiveTitle.OWED_NOTE));
+        knowsStock = !owesPast(index);
         Map<Long, Placed> bySegment = new HashMap<>();
         Set<Piece> firsts = firstPieces(index);
         index.files().forEach((name, pieces) -> {
@@ -232,6 +231,12 @@ public final class LiveFiles {
                 ofName.put(offset, placed);
             }
         });
+    }
+
+    /** Whether its publisher had yet to read some of what its encoder lists behind the edge. */
+    public static boolean owesPast(TitleIndex index) {
+        return !index.promising().isEmpty()
+                || index.notes().keySet().stream().anyMatch(note -> note.startsWith(LiveTitle.OWED_NOTE));
     }
 
     /** Moved to offset 0, those with which a name or a playlist's range begins. On the asset track they look like a file's rest. */

@@ -77,6 +77,9 @@ public final class LiveTitle {
 
     public volatile boolean hasFallback;
 
+    /** Whether an earlier programme may yet be put before it. Set before anything is read. */
+    public volatile boolean needsRoom;
+
     private final Map<String, Long> offsets = new HashMap<>();
     private final Map<Place, Long> offsetsOfRungs = new HashMap<>();
     private final Map<Integer, String> ladders = new HashMap<>();

@@ -98,6 +98,27 @@ public final class Variants {
                 top.variables());
     }
 
+    /** By the paths in one published top playlist, those in another that are of the same nature, and rank alike in it. */
+    public static Map<String, String> counterparts(Playlist top, Playlist other) {
+        Map<String, String> paths = new HashMap<>();
+        Map<List<String>, List<String>> theirs = ranked(other);
+        ranked(top).forEach((nature, own) -> {
+            List<String> alike = theirs.getOrDefault(nature, List.of());
+            for (int i = 0; i < own.size() && alike.size() == own.size(); i++) {
+                paths.put(own.get(i), alike.get(i));
+            }
+        });
+        return paths;
+    }
+
+    private static Map<List<String>, List<String>> ranked(Playlist top) {
+        return top.items().stream()
+                .filter(Variants::isListing)
+                .sorted(Comparator.comparingLong(Variants::bandwidth))
+                .collect(Collectors.groupingBy(
+                        Variants::nature, Collectors.mapping(item -> file(item).path(), Collectors.toList())));
+    }
+
     /** If as many of one nature have gone as have come, they are the same ones, in the order of their bandwidths. */
     private void pairByRank(List<Item> fetched, Map<URI, String> paths) {
         Set<URI> met = new HashSet<>(paths.keySet());

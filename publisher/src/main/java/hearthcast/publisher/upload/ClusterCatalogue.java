@@ -203,7 +203,7 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     @Override
     public List<Title> editionsOf(String name) throws IOException {
-        return control.listing().catalog().editionsOf(name);
+        return control.listing().editionsOf(name);
     }
 
     @Override

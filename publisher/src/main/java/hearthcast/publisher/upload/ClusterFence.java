@@ -38,6 +38,11 @@ final class ClusterFence implements EditionFence {
     }
 
     @Override
+    public boolean areKeepersInReach(int title) throws IOException {
+        return origins.areKeepersInReach(title);
+    }
+
+    @Override
     public boolean closeToClaims(int title, int term) throws IOException {
         return origins.closeToClaims(title, term);
     }

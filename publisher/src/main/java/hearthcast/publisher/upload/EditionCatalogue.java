@@ -55,7 +55,7 @@ public interface EditionCatalogue {
     /** Whether this published edition was begun so. */
     boolean isTakeover(int title) throws IOException;
 
-    /** The name's present edition, and the replaced ones that players may finish. None is from before an {@code unpublish}. */
+    /** The replaced editions that players may finish, in the order of their publication, and then the name's present one. None is from before an {@code unpublish}. */
     List<Title> editionsOf(String name) throws IOException;
 
     /** Whether this published edition's media stay in the service's own store. */

@@ -22,6 +22,9 @@ public interface EditionFence {
     /** Whether every origin that keeps a live edition answers, and none has heard that another has replaced it. */
     boolean isCurrentAtAllKeepers(int title) throws IOException;
 
+    /** Whether they all answer, of a replaced edition too. */
+    boolean areKeepersInReach(int title) throws IOException;
+
     /** Has control count this publisher among those that may claim a listed edition and write it. */
     void standBy(int title) throws IOException;
 

@@ -72,12 +72,20 @@ public final class OriginFence {
 
     /** Whether every keeper of a live edition answers, and none has heard that another has replaced it. */
     public boolean isCurrentAtAllKeepers(int title) throws IOException {
+        return doAllKeepersSay(title, isReplaced -> !isReplaced);
+    }
+
+    boolean areKeepersInReach(int title) throws IOException {
+        return doAllKeepersSay(title, _ -> true);
+    }
+
+    private boolean doAllKeepersSay(int title, Predicate<Boolean> ofReplacement) throws IOException {
         String path = OriginRoutes.REPLACED + "?title=" + title;
         List<Server> keepers = calls.keepers(title);
         List<Boolean> answers = calls.onKeepers(
                 title,
                 origin -> keepers.contains(origin)
-                        && !Json.MAPPER.readValue(calls.call(origin, "GET", path, new byte[0]), Boolean.class));
+                        && ofReplacement.test(Json.MAPPER.readValue(calls.call(origin, "GET", path, new byte[0]), Boolean.class)));
         return Collections.frequency(answers, true) == keepers.size();
     }
 

@@ -1,0 +1,241 @@
+package hearthcast.publisher.channel;
+
+import hearthcast.BadInput;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.core.catalog.Title;
+import hearthcast.publisher.dash.DashJoint;
+import hearthcast.publisher.hls.HlsJoint;
+import hearthcast.publisher.live.Joint;
+import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.live.LiveFiles;
+import hearthcast.publisher.live.LiveTitle;
+import hearthcast.publisher.upload.Destination;
+import hearthcast.publisher.upload.EditionPart;
+import hearthcast.publisher.upload.EditionStore;
+import hearthcast.publisher.upload.Superseded;
+import hearthcast.server.control.Predecessor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits for the origins that have a programme's {@link Prologue}, and then puts that before it. The result is an index as after a
+ * {@link Leap}: new players get the whole, and those who are watching a sequel. The edge does not wait for any of this. For one thread.
+ * See journal/prologue.md.
+ */
+final class Reunion {
+    /** In an index that was joined after its end: the first edition of the later programme. */
+    static final String JOINED_NOTE = "joined before";
+
+    private static final long LOOK_EVERY_MS = 1_000;
+    private static final long RETRY_MS = 10_000;
+
+    /**
+     * @param joined null if the earlier programme has nothing to add
+     * @param tracks how many the earlier edition has
+     * @param rest what is still awaited, since the earlier programme may have had a prologue too
+     */
+    record Outcome(
+            @Nullable TitleIndex joined,
+            int tracks,
+            @Nullable Prologue rest) {
+        static final Outcome NOTHING = new Outcome(null, 0, null);
+    }
+
+    /** @param edition null once it is no longer listed */
+    private record Sighting(
+            int id, @Nullable Title edition, @Nullable TitleIndex index, boolean haveAllAnswered) {}
+
+    private final Destination destination;
+    private final String name;
+    private final LiveEnv env;
+    private final Consumer<String> notices;
+
+    private PageCache pages = new PageCache();
+    private @Nullable FutureTask<Sighting> look;
+    private long lookMs = Long.MIN_VALUE;
+
+    /** Since when it has had the index and not all keepers, or all keepers and no index. */
+    private long halfSinceMs = Long.MAX_VALUE;
+
+    Reunion(Destination destination, String name, LiveEnv env, Consumer<String> notices) {
+        this.destination = destination;
+        this.name = name;
+        this.env = env;
+        this.notices = notices;
+    }
+
+    static String begins(String name) {
+        return "The origins that have " + name + "'s past are out of reach. It goes on without that, and gets it back when they return";
+    }
+
+    /** What it last gave could not be listed. */
+    void putOff(long nowMs) {
+        lookMs = nowMs + RETRY_MS;
+    }
+
+    /** Null until it is settled what comes before this index of a running programme. */
+    @Nullable
+    Outcome poll(LiveTitle live, int edition, TitleIndex present, long nowMs) throws IOException {
+        Prologue awaited = Prologue.of(present);
+        // What its own encoder lists may be all that is needed.
+        Sighting seen = awaited == null || LiveFiles.owesPast(present) ? null : sight(awaited.edition(), nowMs);
+        return seen == null ? null : settle(live, edition, present, seen);
+    }
+
+    /** The same for the name's recording, whoever wrote it, and it lists the result. Tells whether nothing is left to wait for. */
+    boolean completeRecording(LiveTitle live, long nowMs) throws IOException {
+        if (look == null ? nowMs < lookMs : !look.isDone()) {
+            return false;
+        }
+        Title title = destination.catalogue().currentNow(name);
+        if (title == null || !title.live()) {
+            return true;
+        }
+        TitleIndex head = LiveStream.readHead(destination, destination.store().newest(title.id()));
+        Prologue awaited = Prologue.of(head);
+        if (head == null || awaited == null) {
+            lookMs = nowMs + LOOK_EVERY_MS;
+            return head != null;
+        }
+        Sighting seen = sight(awaited.edition(), nowMs);
+        if (seen == null || !head.hasEnded()) {
+            return false;
+        }
+        TitleIndex present = Pager.whole(head, title.id(), destination.store()::read);
+        Outcome outcome = settle(live, title.id(), present, seen);
+        if (outcome.joined == null && outcome.rest == null) {
+            return true;
+        }
+        try {
+            relist(title, outcome.joined != null ? outcome.joined : awaiting(outcome.rest, present), nowMs);
+            notices.accept(name + "'s recording has its past again");
+        } catch (Superseded _) {
+            // Another publisher was first, as the next look will show.
+        }
+        return false;
+    }
+
+    private void relist(Title ended, TitleIndex whole, long nowMs) throws IOException {
+        int edition = destination.catalogue().beginTakeover(name);
+        LiveFiles files = new LiveFiles();
+        TitleIndex head = new Pager(files).head(whole.inheritedFrom(ended.id()), edition, nowMs);
+        List<List<EditionPart>> batches = new ArrayList<>(EditionPart.batches(files.takeUnsent()));
+        batches.add(new LiveIndexes().write(head, 0, nowMs));
+        for (List<EditionPart> batch : batches) {
+            destination.store().putUnlisted(EditionPart.read(edition, batch));
+        }
+        destination
+                .catalogue()
+                .list(
+                        new Title(edition, name, ended.tracks(), true, 0, 0).withProgramme(ended.programme()),
+                        new Predecessor(ended.id()));
+    }
+
+    /** A keeper that has just returned may be behind the other, or have yet to get its copies back. */
+    private @Nullable Sighting sight(int id, long nowMs) {
+        if (look == null && nowMs >= lookMs) {
+            look = new FutureTask<>(() -> lookFor(id));
+            env.background().execute(look);
+        }
+        if (look == null || !look.isDone()) {
+            return null;
+        }
+        Sighting seen = look.state() == Future.State.SUCCESS ? look.resultNow() : null;
+        look = null;
+        lookMs = nowMs + LOOK_EVERY_MS;
+        if (seen == null || seen.id != id || (seen.edition != null && seen.index == null && !seen.haveAllAnswered)) {
+            halfSinceMs = Long.MAX_VALUE;
+            return null;
+        }
+        halfSinceMs = Math.min(halfSinceMs, nowMs);
+        boolean isSure = seen.edition == null || (seen.index != null && seen.haveAllAnswered);
+        if (!isSure && nowMs - halfSinceMs < LiveChannel.RETURN_MS) {
+            return null;
+        }
+        halfSinceMs = Long.MAX_VALUE;
+        pages = new PageCache();
+        return seen;
+    }
+
+    private Sighting lookFor(int id) throws IOException {
+        // Only with control can anything come of it.
+        var _ = destination.catalogue().currentNow(name);
+        Title edition = destination.catalogue().editionsOf(name).stream()
+                .filter(one -> one.id() == id)
+                .findFirst()
+                .orElse(null);
+        boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
+        try {
+            return new Sighting(
+                    id, edition, pages.readIndex(destination, destination.store().newest(id)), haveAllAnswered);
+        } catch (Pager.Missing _) {
+            return new Sighting(id, edition, null, haveAllAnswered);
+        }
+    }
+
+    private Outcome settle(LiveTitle live, int edition, TitleIndex present, Sighting seen) throws IOException {
+        TitleIndex earlier = seen.index;
+        if (seen.edition == null || earlier == null) {
+            notices.accept("No origin has " + name + "'s past any more");
+            return Outcome.NOTHING;
+        }
+        Prologue awaited = Objects.requireNonNull(Prologue.of(present));
+        Prologue.Beginning beginning = Objects.requireNonNull(awaited.beginning());
+        EditionStore store = destination.store();
+        long missedMs = IndexAge.missedMs(earlier, store.clocks(seen.id), env.calendar());
+        Joint joint = new Joint(
+                earlier.inheritedFrom(seen.id),
+                present,
+                missedMs - IndexAge.missedMs(present, store.clocks(edition), env.calendar()),
+                beginning.agoMs(store, env.calendar()) - missedMs);
+        if (earlier.hasEnded() || (!awaited.isByStandby() && -joint.overlapMs > LiveStart.ABANDONED_AFTER.toMillis())) {
+            return Outcome.NOTHING; // It was another event.
+        }
+        Prologue further = Prologue.of(earlier);
+        Map<String, String> texts = new HashMap<>();
+        if (LiveStream.hasLongPast(earlier, 2 * LiveChannel.RETURN_MS)
+                || LiveStream.hasLongPast(present, 2 * LiveChannel.RETURN_MS)) {
+            try {
+                texts.putAll(HlsJoint.join(live, joint, seen.id));
+                texts.putAll(DashJoint.join(joint));
+            } catch (BadInput unreadable) {
+                notices.accept(name + "'s past cannot be joined to it: " + unreadable.getMessage());
+                return Outcome.NOTHING;
+            }
+        }
+        return texts.isEmpty()
+                ? new Outcome(null, 0, further == null ? null : further.from(beginning))
+                : new Outcome(
+                        awaiting(further, joined(joint, texts, beginning)),
+                        seen.edition.tracks().size(),
+                        further);
+    }
+
+    private static TitleIndex joined(Joint joint, Map<String, String> texts, Prologue.Beginning beginning) {
+        Map<String, String> playlists = new HashMap<>(joint.later.playlists());
+        Map<String, String> notes = new HashMap<>(joint.later.notes());
+        String start = Leap.newStart();
+        texts.forEach((path, text) -> {
+            notes.putIfAbsent(TitleIndex.SEQUEL_NOTE + path, playlists.put(path, text));
+            notes.put(TitleIndex.START_NOTE + path, start);
+        });
+        notes.put(JOINED_NOTE, Integer.toString(beginning.edition()));
+        return joint.later.with(playlists, joint.files(), notes, Pages.NONE);
+    }
+
+    private static TitleIndex awaiting(@Nullable Prologue prologue, TitleIndex index) {
+        Map<String, String> notes = new HashMap<>(index.notes());
+        notes.compute(TitleIndex.PROLOGUE_NOTE, (_, _) -> prologue == null ? null : prologue.toNote());
+        return index.with(index.playlists(), index.files(), notes, Pages.NONE);
+    }
+}

@@ -1,0 +1,217 @@
+package hearthcast.publisher.hls;
+
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import hearthcast.client.index.Uris;
+import hearthcast.publisher.live.Joint;
+import hearthcast.publisher.live.LiveFiles;
+import hearthcast.publisher.live.LiveTitle;
+import hearthcast.publisher.read.Locator;
+import hearthcast.publisher.read.Playlist;
+import hearthcast.publisher.read.Playlist.Item;
+import hearthcast.publisher.read.PublishedNames;
+import hearthcast.publisher.read.Reference;
+import hearthcast.publisher.read.Rendition.Segment;
+import hearthcast.publisher.read.Variants;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts an earlier programme's media playlists before a later one's. Of the time that both have, the later one's is kept from its last
+ * gap on. Where it is in doubt whether both have a moment, it is given twice.
+ */
+public final class HlsJoint {
+    /** An index may catch one rendition this many segments ahead of another. */
+    private static final int APART = 2;
+
+    /** @param piece null for a gap, or for a promise that was not kept */
+    private record Shown(int durationMs, @Nullable Piece piece) {
+        boolean isSameAs(Shown other) {
+            return piece != null
+                    && other.piece != null
+                    && piece.length() == other.piece.length()
+                    && piece.checksum() == other.piece.checksum();
+        }
+    }
+
+    /** One rendition in both programmes. */
+    private record Pair(Playlist earlier, List<Shown> before, Playlist later, List<Shown> after, long overlapMs) {
+        /** The earlier playlist's number after the last segment that is needed, if the later one loses so much of its start. */
+        long until(long cutMs) {
+            return first(earlier) + before.size() - within(before.reversed(), overlapMs - cutMs);
+        }
+
+        long lastGapEndsMs() {
+            long endsMs = 0;
+            long atMs = 0;
+            for (Shown one : after.subList(0, within(after, overlapMs))) {
+                atMs += one.durationMs;
+                endsMs = one.piece == null ? atMs : endsMs;
+            }
+            return endsMs;
+        }
+    }
+
+    private final Joint joint;
+    private final String prefix;
+    private final List<Pair> pairs = new ArrayList<>();
+
+    private HlsJoint(Joint joint, int edition) {
+        this.joint = joint;
+        this.prefix = "hearthcast-0-" + edition + "-";
+    }
+
+    /**
+     * The texts by path, or none if the later programme has all that the earlier one had. No segment's number goes down.
+     *
+     * @param edition the earlier one's
+     */
+    public static Map<String, String> join(LiveTitle title, Joint joint, int edition) {
+        return new HlsJoint(joint, edition).join(title);
+    }
+
+    private Map<String, String> join(LiveTitle title) {
+        pairUp();
+        long cutMs = pairs.stream().mapToLong(Pair::lastGapEndsMs).max().orElse(0);
+        int most = pairs.stream().mapToInt(pair -> kept(pair, cutMs)).max().orElse(0);
+        long breaks = 1
+                + pairs.stream()
+                        .mapToLong(pair -> pair.earlier.items().stream()
+                                .filter(item -> item.line().tag().equals("EXT-X-DISCONTINUITY"))
+                                .count())
+                        .max()
+                        .orElse(0);
+        Map<String, String> texts = new HashMap<>();
+        for (Pair pair : most == 0 ? List.<Pair>of() : pairs) {
+            int cut = Math.min(within(pair.after, cutMs), pair.after.size() - 1);
+            texts.put(
+                    pair.later.path(),
+                    new LiveWindow(title).joined(renamed(pair, kept(pair, cutMs)), pair.later, cut, most, breaks));
+        }
+        return texts;
+    }
+
+    private void pairUp() {
+        Map<String, Playlist> earlier = playlistsOf(joint.earlier);
+        Map<String, Playlist> later = playlistsOf(joint.later);
+        Map<String, String> formerPaths = new HashMap<>();
+        later.forEach((path, top) -> {
+            Playlist former = earlier.get(path);
+            if (top.isMultivariant() && former != null) {
+                formerPaths.putAll(Variants.counterparts(top, former));
+            }
+        });
+        later.forEach((path, playlist) -> {
+            Playlist former = earlier.getOrDefault(path, earlier.get(formerPaths.get(path)));
+            former = former == null || former.isMultivariant() ? PublishedNames.read(path, "#EXTM3U\n") : former;
+            if (!playlist.isMultivariant() && !playlist.segments().isEmpty()) {
+                List<Shown> before = shown(former, joint.earlier);
+                List<Shown> after = shown(playlist, joint.later);
+                pairs.add(new Pair(former, before, playlist, after, before.isEmpty() ? 0 : overlapMs(before, after)));
+            }
+        });
+    }
+
+    /** By the bytes, if one encoder made both. A slate comes again and again, so those may say little more than the clocks do. */
+    private long overlapMs(List<Shown> before, List<Shown> after) {
+        long byClocksMs = Math.min(joint.overlapMs, durationMs(after) - joint.endsApartMs);
+        long byBytesMs = Long.MIN_VALUE;
+        long atMs = 0;
+        for (Shown one : after) {
+            atMs += one.durationMs;
+            if (one.isSameAs(before.getLast()) && atMs <= byClocksMs + (long) APART * one.durationMs) {
+                byBytesMs = atMs;
+            }
+        }
+        return byBytesMs == Long.MIN_VALUE ? byClocksMs : byBytesMs;
+    }
+
+    /** Playlists that were numbered alike end alike. */
+    private int kept(Pair pair, long cutMs) {
+        long own = pair.until(cutMs);
+        long until = pairs.stream()
+                .filter(other -> !other.before.isEmpty())
+                .mapToLong(other -> other.until(cutMs))
+                .filter(theirs -> theirs - own <= APART)
+                .reduce(own, Math::max);
+        return Math.clamp(until - first(pair.earlier), 0, pair.before.size());
+    }
+
+    /** The earlier playlist's first segments, as seen from the later one's path. */
+    private Playlist renamed(Pair pair, int count) {
+        StringBuilder text = new StringBuilder(count == 0 ? "#EXTM3U\n" : "");
+        int at = 0;
+        for (Item item : pair.earlier.items()) {
+            if (at == count) {
+                break;
+            }
+            if (item.line().isUri() && pair.before.get(at++).piece == null && !item.gap()) {
+                text.append("#EXT-X-GAP\n");
+            }
+            Reference file = item.reference();
+            text.append((file == null ? item.line() : item.line().withUri(keep(file.path(), pair.later.path()))).text())
+                    .append('\n');
+        }
+        return PublishedNames.read(pair.later.path(), text.toString());
+    }
+
+    private String keep(String name, String from) {
+        String path = LiveFiles.pathOf(name);
+        String version = name.substring(path.length());
+        String renamed = Reference.prefixed(path, prefix);
+        joint.keep(name, renamed + version);
+        String uri = Locator.uriOf(from, renamed);
+        return version.isEmpty() ? uri : Uris.withQuery(uri, TrackLayout.VERSION_PARAMETER + "=" + version.substring(2));
+    }
+
+    private static Map<String, Playlist> playlistsOf(TitleIndex index) {
+        Map<String, Playlist> playlists = new HashMap<>();
+        index.playlists().forEach((path, text) -> {
+            if (!TitleIndex.isMpd(text) && !text.isEmpty()) {
+                playlists.put(path, PublishedNames.read(path, text));
+            }
+        });
+        return playlists;
+    }
+
+    private static List<Shown> shown(Playlist playlist, TitleIndex index) {
+        Map<String, Map<Long, Piece>> byOffset = new HashMap<>();
+        List<Shown> shown = new ArrayList<>();
+        for (Segment segment : playlist.segments()) {
+            Reference file = segment.optional() ? null : segment.reference();
+            Piece piece = file == null
+                    ? null
+                    : byOffset.computeIfAbsent(file.path(), name -> byOffset(index, name))
+                            .get(file.offset());
+            shown.add(new Shown(segment.durationMs(), piece));
+        }
+        return shown;
+    }
+
+    private static Map<Long, Piece> byOffset(TitleIndex index, String name) {
+        Map<Long, Piece> pieces = new HashMap<>();
+        index.files().getOrDefault(name, List.of()).forEach(piece -> pieces.put(Math.max(0, piece.offset()), piece));
+        return pieces;
+    }
+
+    /** How many of the first lie wholly within so long. */
+    private static int within(List<Shown> segments, long ms) {
+        int count = 0;
+        for (long leftMs = ms; count < segments.size() && leftMs >= segments.get(count).durationMs; ) {
+            leftMs -= segments.get(count++).durationMs;
+        }
+        return count;
+    }
+
+    private static long durationMs(List<Shown> segments) {
+        return segments.stream().mapToLong(Shown::durationMs).sum();
+    }
+
+    private static long first(Playlist playlist) {
+        return playlist.number("EXT-X-MEDIA-SEQUENCE");
+    }
+}

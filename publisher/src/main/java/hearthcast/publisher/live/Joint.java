@@ -1,0 +1,61 @@
+package hearthcast.publisher.live;
+
+import hearthcast.client.index.Piece;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Where an earlier programme's index is put before a later one's. Both may have used the same names, so the earlier files get others. */
+public final class Joint {
+    /** A later programme's timeline starts so long before its encoder's, which leaves room for the earlier one. */
+    public static final long ROOM_MS = 7 * 86_400_000L;
+
+    public final TitleIndex earlier;
+    public final TitleIndex later;
+
+    /** How long before the later one's newest segment the earlier one's was made. */
+    public final long endsApartMs;
+
+    /** How long before the earlier one's newest segment the later one's first began. Below zero if they do not overlap. */
+    public final long overlapMs;
+
+    private final Map<String, List<Piece>> files;
+    private final int inlines;
+
+    /** @param earlier with pieces that name their editions */
+    public Joint(TitleIndex earlier, TitleIndex later, long endsApartMs, long overlapMs) {
+        this.earlier = earlier;
+        this.later = later;
+        this.endsApartMs = endsApartMs;
+        this.overlapMs = overlapMs;
+        this.files = new HashMap<>(later.files());
+        this.inlines = files.values().stream()
+                .flatMap(List::stream)
+                .filter(piece -> piece.track() == TrackLayout.INDEX_TRACK)
+                .mapToInt(piece -> piece.sequence() + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** Lists an earlier file under a name that the later programme does not have. */
+    public void keep(String name, String as) {
+        List<Piece> pieces = earlier.files().get(name);
+        if (pieces != null) {
+            files.computeIfAbsent(as, _ -> pieces.stream().map(this::apart).toList());
+        }
+    }
+
+    /** The later programme's, and those that were kept. */
+    public Map<String, List<Piece>> files() {
+        return files;
+    }
+
+    /** Bytes that travel in an index are told apart by their numbers alone. */
+    private Piece apart(Piece piece) {
+        return piece.inline() == null
+                ? piece
+                : Piece.of(piece.offset(), piece.inline(), piece.track(), piece.sequence() + inlines, true);
+    }
+}
