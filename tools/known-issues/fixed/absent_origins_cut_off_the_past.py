@@ -1,14 +1,14 @@
-"""An event's publisher dies with its encoder and both origins that keep it. A new one goes on air at once on the other origins, and the
+"""An event's publisher dies with its encoder and the three origins that keep it. A new one goes on air at once on the other origins, and the
 recording has its past again once those return. With `control` they return only after the end. Takes 3 minutes."""
 from live_lib import *
 
-ctl, led, org, sch, home = small_cluster(origins=4)
+ctl, led, org, sch, home = small_cluster(origins=5)
 late = "control" in sys.argv[1:]
 first = Encoder("a", event=True, size=300_000).start()
 publisher = publish(first.top, "tv", "--live", log="first")
 on_air(home, "/tv/live.m3u8"); time.sleep(16)
 first.crash(); time.sleep(3); publisher.kill()
-keepers = sorted(org, key=lambda o: -sum(f.stat().st_blocks for f in o.data.rglob("*") if f.is_file()))[:2]
+keepers = sorted(org, key=lambda o: -sum(f.stat().st_blocks for f in o.data.rglob("*") if f.is_file()))[:3]
 for o in keepers: o.kill()
 second = Encoder("b", event=True).start()
 publisher = publish(second.top, "tv", "--live", log="second"); began = now()

@@ -153,8 +153,11 @@ class HandoverTest extends ChannelStage {
         pass(6_000);
         running.clear();
 
-        publisher(encoder("b", 1), "top.m3u8", false);
-        pass(STEP_MS);
+        ScriptedEncoder next = encoder("b", 1);
+        publisher(next, "top.m3u8", false);
+        pass(SEGMENT_MS);
+        next.segment(1, HIGH, LOW);
+        pass(SEGMENT_MS);
 
         assertThat(cluster.text("tv/900-0.m4s")).isEqualTo("b 900 0");
         assertThat(watcher.reload().lastKey()).isEqualTo(3);

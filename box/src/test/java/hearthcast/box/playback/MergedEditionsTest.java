@@ -10,6 +10,7 @@ class MergedEditionsTest extends PartedStage {
     @Test
     void thePresentEditionKeepsItsParts() throws Exception {
         goOnAir("top.m3u8");
+        home.text("tv/hearthcast-part-2-2-0.m4s");
         Title present = home.current("tv");
         home.list(new Title(9, "tv", present.tracks(), true, 0, 0));
         home.list(present);

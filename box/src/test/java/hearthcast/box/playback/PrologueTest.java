@@ -199,7 +199,7 @@ class PrologueTest extends ChannelStage {
 
         List<String> keys = new ArrayList<>();
         for (String line : FollowingPlayer.get(cluster, "900.m3u8").lines().toList()) {
-            if (line.startsWith("#EXT-X-KEY")) {
+            if (line.startsWith("#EXT-X-KEY:METHOD=SAMPLE-AES")) {
                 keys.add(FollowingPlayer.get(cluster, line.split("\"", -1)[1]).charAt(0)
                         + line.replaceFirst(".*IV=0x0*([0-9]).*", "$1"));
             }
