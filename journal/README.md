@@ -92,6 +92,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Control counts standbys, so that a publisher knows when to leap](counted-standbys.md)
 - [Where a publisher cannot tell, it refuses](cannot-tell-in-publishing.md)
 - [A live event's past: pages, and two starts](pages.md)
+- [A past that is only away](prologue.md)
 - [The publisher's packages](publisher-packages.md)
 
 ## Origins and the cap

@@ -23,7 +23,5 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 - **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three.
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.
 - **Starts after an outage.** `Pools.cold` stays set until the home's next ask, so a start a minute later begins low.
-- **Tokens.** A copied box is told to delete its `identity.json`, but its token gives it the same id. Payouts by account after wiped boxes and restores have had no independent trial.
-- **Editions.** `LowLatency` and a replaced programme still go by the highest id, which matters after merged restores.
-- **A new publisher** could wait longer for origins that are only away, before it begins a new programme.
+- **Tokens.** Payouts by account after wiped boxes and restores have had no independent trial.
 - **Pages.** See [what is left](../pages.md#what-is-left).

@@ -13,12 +13,12 @@ for o in keepers: o.kill()
 second = Encoder("b", event=True).start()
 publisher = publish(second.top, "tv", "--live", log="second"); began = now()
 
-def recording():
+def recording(last=0):
     status, text, _ = home.get("/tv/live.m3u8")
-    answers = [home.get("/tv/" + one["uri"]) for one in parse(text.decode())] if status == 200 else []
+    answers = [home.get("/tv/" + one["uri"]) for one in parse(text.decode())[-last:]] if status == 200 else []
     return [made(body)[::2] if status == 200 else (status, 0) for status, body, _ in answers]
 
-wait("the new publisher is on air", lambda: ("b", 0) in recording(), 60)
+wait("the new publisher is on air", lambda: "/tv/" in logged("second") and [who for who, _ in recording(1)] == ["b"], 60)
 check(now() - began < 30, f"it went on air without them, in {now() - began:.0f} s")
 watcher = Player(home, "/tv/" + (home.get("/tv/live.m3u8", {"User-Agent": "player"})[2].get("location") or "live.m3u8").removeprefix("./"))
 time.sleep(6)

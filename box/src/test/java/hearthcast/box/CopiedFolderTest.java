@@ -217,7 +217,8 @@ class CopiedFolderTest implements Wiring {
                 Addresses.LOOPBACK,
                 null,
                 Addresses.toSocket(Addresses.LOOPBACK),
-                new Household(SLOTS, 1_000_000, 0, Hours.ALWAYS, Household.UNLIMITED), token));
+                new Household(SLOTS, 1_000_000, 0, Hours.ALWAYS, Household.UNLIMITED),
+                token));
     }
 
     /** With every attribute that a program can keep. */

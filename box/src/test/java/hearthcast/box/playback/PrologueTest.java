@@ -159,7 +159,8 @@ class PrologueTest extends ChannelStage {
 
         assertThat(moments()).isEqualTo(upTo(made));
         List<String> maps = new ArrayList<>();
-        for (String url : FollowingPlayer.get(cluster, entry.endsWith("mpd") ? entry : "900.m3u8").split("\"", -1)) {
+        for (String url : FollowingPlayer.get(cluster, entry.endsWith("mpd") ? entry : "900.m3u8")
+                .split("\"", -1)) {
             if (url.matches(".*(/2/|900-)init.mp4.*")) {
                 maps.add(FollowingPlayer.get(cluster, url.replace("&amp;", "&")));
             }

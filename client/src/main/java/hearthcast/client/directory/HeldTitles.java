@@ -125,12 +125,17 @@ final class HeldTitles implements Catalog {
         List<Integer> order = all.stream()
                 .filter(one -> !one.isReplaced())
                 .max(Comparator.comparingLong((ListedTitle one) -> all.stream()
-                                .filter(other -> one.predecessors().contains(other.title().id()))
+                                .filter(other -> one.predecessors()
+                                        .contains(other.title().id()))
                                 .count())
                         .thenComparingInt(one -> one.title().id()))
-                .map(last -> Stream.concat(last.predecessors().stream(), Stream.of(last.title().id())).toList())
+                .map(last -> Stream.concat(
+                                last.predecessors().stream(),
+                                Stream.of(last.title().id()))
+                        .toList())
                 .orElse(List.of());
-        return all.stream().sorted(Comparator.comparingInt(one -> order.indexOf(one.title().id())));
+        return all.stream()
+                .sorted(Comparator.comparingInt(one -> order.indexOf(one.title().id())));
     }
 
     /** A home asks only whether a title has been about for long enough to be on shelves, so all those get an even share. */

@@ -256,7 +256,9 @@ public final class LiveChannel {
         }
         List<Title> editions = destination.catalogue().editionsOf(name);
         return editions.stream().anyMatch(mine::isSameEdition)
-                && editions.stream().dropWhile(edition -> !mine.isSameEdition(edition)).allMatch(Title::live);
+                && editions.stream()
+                        .dropWhile(edition -> !mine.isSameEdition(edition))
+                        .allMatch(Title::live);
     }
 
     /**

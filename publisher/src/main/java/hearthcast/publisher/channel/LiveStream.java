@@ -630,7 +630,8 @@ public final class LiveStream {
             notes.put(IndexAge.LATE_NOTE, Long.toString(lateMs));
         }
         if (prologue != null && prologue.beginning() == null) {
-            long listedMs = durations(texts).mapToLong(all -> (long) all.getSum()).max().orElse(0);
+            long listedMs =
+                    durations(texts).mapToLong(all -> (long) all.getSum()).max().orElse(0);
             prologue = prologue.from(new Prologue.Beginning(
                     listing().title().id(), listedMs + lateMs, env.calendar().millis(), clocks));
         }

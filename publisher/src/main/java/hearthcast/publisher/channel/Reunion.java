@@ -75,7 +75,8 @@ final class Reunion {
     }
 
     static String begins(String name) {
-        return "The origins that have " + name + "'s past are out of reach. It goes on without that, and gets it back when they return";
+        return "The origins that have " + name
+                + "'s past are out of reach. It goes on without that, and gets it back when they return";
     }
 
     /** What it last gave could not be listed. */
@@ -177,7 +178,10 @@ final class Reunion {
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
         try {
             return new Sighting(
-                    id, edition, pages.readIndex(destination, destination.store().newest(id)), haveAllAnswered);
+                    id,
+                    edition,
+                    pages.readIndex(destination, destination.store().newest(id)),
+                    haveAllAnswered);
         } catch (Pager.Missing _) {
             return new Sighting(id, edition, null, haveAllAnswered);
         }

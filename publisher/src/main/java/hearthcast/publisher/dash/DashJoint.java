@@ -88,7 +88,9 @@ public final class DashJoint {
         }
         long startMs = first.getFirst().period().startMs();
         cut(first, (one, slot) -> one.endMs(slot) > seamMs, startMs, Math.max(startMs, seamMs));
-        Xml.children(later.root(), "Period").stream().takeWhile(one -> one != next).forEach(later.root()::removeChild);
+        Xml.children(later.root(), "Period").stream()
+                .takeWhile(one -> one != next)
+                .forEach(later.root()::removeChild);
         kept.forEach(one -> later.root().insertBefore(next.getOwnerDocument().importNode(one, true), next));
         return Xml.text(later.root());
     }
@@ -101,7 +103,9 @@ public final class DashJoint {
                 : Mpd.dateMs(asItRan.replaceFirst("(?s).*availabilityStartTime=\"([^\"]*)\".*", "$1"));
         long byDatesMs = earlier.startMs() - startMs;
         long byAgesMs = endMs(later) - joint.endsApartMs - endMs(earlier);
-        return byDatesMs <= byAgesMs + AGES_ERR_MS && byDatesMs >= byAgesMs - LiveBacklog.MOST_MS ? byDatesMs : byAgesMs;
+        return byDatesMs <= byAgesMs + AGES_ERR_MS && byDatesMs >= byAgesMs - LiveBacklog.MOST_MS
+                ? byDatesMs
+                : byAgesMs;
     }
 
     /** Where the later MPD's segments begin, or go on after the last hole that the earlier one can fill. */
@@ -131,7 +135,9 @@ public final class DashJoint {
     private void keepFiles(Representation one, BiPredicate<Representation, Slot> isNeeded, String id) {
         List<Slot> slots =
                 slotsOf(one).stream().filter(slot -> isNeeded.test(one, slot)).toList();
-        Stream.concat(slots.stream().map(one::address), Stream.ofNullable(slots.isEmpty() ? null : one.initialization()))
+        Stream.concat(
+                        slots.stream().map(one::address),
+                        Stream.ofNullable(slots.isEmpty() ? null : one.initialization()))
                 .map(address -> Objects.requireNonNull(Locator.resolve(earlier.path(), Uris.decode(address.uri()))))
                 .forEach(name -> joint.keep(name, inPeriod(name, id)));
     }
@@ -151,7 +157,8 @@ public final class DashJoint {
         for (Element set : Xml.children(element, "AdaptationSet")) {
             for (Element representation : Xml.children(set, "Representation")) {
                 Representation one = period.get(at);
-                long offset = one.timeOffset() + Math.round((double) (newStartMs - startMs) * (double) one.timescale() / 1000);
+                long offset = one.timeOffset()
+                        + Math.round((double) (newStartMs - startMs) * (double) one.timescale() / 1000);
                 if (!list(Xml.children(representation, "SegmentTemplate").getFirst(), offset, slots.get(at++))) {
                     set.removeChild(representation);
                 }
@@ -176,7 +183,8 @@ public final class DashJoint {
         for (Element set : Xml.children(period, "AdaptationSet")) {
             LivePeriod.follow(set, null);
             for (Element representation : Xml.children(set, "Representation")) {
-                Element template = Xml.children(representation, "SegmentTemplate").getFirst();
+                Element template =
+                        Xml.children(representation, "SegmentTemplate").getFirst();
                 Stream.of("media", "initialization")
                         .filter(template::hasAttribute)
                         .forEach(name -> template.setAttribute(name, inPeriod(template.getAttribute(name), id)));

@@ -165,7 +165,9 @@ public final class HlsJoint {
         String renamed = Reference.prefixed(path, prefix);
         joint.keep(name, renamed + version);
         String uri = Locator.uriOf(from, renamed);
-        return version.isEmpty() ? uri : Uris.withQuery(uri, TrackLayout.VERSION_PARAMETER + "=" + version.substring(2));
+        return version.isEmpty()
+                ? uri
+                : Uris.withQuery(uri, TrackLayout.VERSION_PARAMETER + "=" + version.substring(2));
     }
 
     private static Map<String, Playlist> playlistsOf(TitleIndex index) {

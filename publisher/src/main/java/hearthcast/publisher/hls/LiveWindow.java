@@ -559,7 +559,9 @@ final class LiveWindow {
         Reading reading = readPublished(published, file -> title.files.find(file.path(), file.offset()));
         carried = ahead == null
                 ? reading.entries
-                : reading.entries.stream().map(entry -> entry.after(ahead.numbers(), ahead.breaks())).toList();
+                : reading.entries.stream()
+                        .map(entry -> entry.after(ahead.numbers(), ahead.breaks()))
+                        .toList();
         if (!carried.isEmpty()) {
             sequel.adopt(path, from.index(), carried.getFirst().sequence, ahead);
         }

@@ -85,7 +85,8 @@ public final class OriginFence {
         List<Boolean> answers = calls.onKeepers(
                 title,
                 origin -> keepers.contains(origin)
-                        && ofReplacement.test(Json.MAPPER.readValue(calls.call(origin, "GET", path, new byte[0]), Boolean.class)));
+                        && ofReplacement.test(
+                                Json.MAPPER.readValue(calls.call(origin, "GET", path, new byte[0]), Boolean.class)));
         return Collections.frequency(answers, true) == keepers.size();
     }
 
