@@ -32,11 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class BoxProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BoxProcess.class);
 
-    private static final String ON_A_COPY =
-            "this data folder was copied or moved, so the box plays but lends nothing. Stop it. If the old folder will never"
-                    + " be used again, run the same command once with --moved; otherwise %sdelete identity.json here, to enrol as"
-                    + " a new box. Then start it again";
-
     private interface Change {
         void make() throws IOException;
     }
@@ -70,7 +65,11 @@ public final class BoxProcess implements AutoCloseable {
         boolean isCopy = Enrolment.isCopy(join, dataDir);
         Lender lender = Lender.isNeeded(settings) ? new Lender(resources, loop, host, join, settings, isCopy) : null;
         if (lender != null && isCopy) {
-            String advice = ON_A_COPY.formatted(settings.token() == null ? "" : "give it a token of its own and ");
+            String advice =
+                    "this data folder was copied or moved, so the box plays but lends nothing. Stop it. If the old folder"
+                            + " will never be used again, run the same command once with --moved; otherwise "
+                            + (settings.token() == null ? "" : "give it a token of its own and ")
+                            + "delete identity.json here, to enrol as a new box. Then start it again";
             LOG.warn("{}: {}", dataDir, advice);
             if (admin != null) {
                 admin.health("folder", () -> advice);

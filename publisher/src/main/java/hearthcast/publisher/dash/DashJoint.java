@@ -89,7 +89,7 @@ public final class DashJoint {
         long startMs = first.getFirst().period().startMs();
         cut(first, (one, slot) -> one.endMs(slot) > seamMs, startMs, Math.max(startMs, seamMs));
         Xml.children(later.root(), "Period").stream()
-                .takeWhile(one -> one != next)
+                .takeWhile(one -> !one.equals(next))
                 .forEach(later.root()::removeChild);
         kept.forEach(one -> later.root().insertBefore(next.getOwnerDocument().importNode(one, true), next));
         return Xml.text(later.root());
