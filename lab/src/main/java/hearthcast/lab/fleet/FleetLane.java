@@ -223,6 +223,11 @@ final class FleetLane implements ViewerDriver.Stage {
         time(startup ? "first_request" : "later_request", nowUs() - dueUs);
     }
 
+    /** True time as the running task began. The record has {@link #nowUs}. */
+    long taskUs() {
+        return trueUs(timers.nowUs());
+    }
+
     @Override
     public long nowUs() {
         return fleet.rig().nowUs();

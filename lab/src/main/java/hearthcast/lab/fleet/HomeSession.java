@@ -79,9 +79,9 @@ final class HomeSession implements Node {
         this.wire = wire;
         credentials = lane.fleet().keyring().credentials(world.id(home));
         loopEnv = new LoopEnv(lane.loop(), wire, wire::ownAddresses);
-        env = new DriftingEnv(loopEnv, world.driftPpm(home), wire);
+        env = new DriftingEnv(new SteppedEnv(loopEnv, lane.timers(), wire, this::onWake), world.driftPpm(home), wire);
         downlink = new ReceivingLink(lane.timers(), (double) world.downlinkBytesPerS(home) * lane.lineShare());
-        path = new PeerPath(new PathEnv(loopEnv, lane.timers(), this::sendPacket, this::wakePath));
+        path = new PeerPath(new SteppedEnv(loopEnv, lane.timers(), this::sendPacket, this::wakePath));
         Dialer dialer = new Dialer() {
             @Override
             public Call dial(long address, Ticket ticket, int first, int end, Receiver to) {

@@ -70,7 +70,7 @@ final class HomeWire implements Sender {
 
     @Override
     public void send(long to, DirectBuffer datagram, int length) {
-        long from = attachment.send(to, lane.nowUs());
+        long from = attachment.send(to, lane.taskUs());
         if (from == 0) {
             return;
         }
@@ -98,7 +98,7 @@ final class HomeWire implements Sender {
     @Override
     public void sendNear(long to, DirectBuffer datagram, int length) {
         lane.traffic().count(Traffic.Other.OPENING);
-        attachment.send(to, lane.nowUs());
+        attachment.send(to, lane.taskUs());
     }
 
     /**
@@ -118,7 +118,7 @@ final class HomeWire implements Sender {
 
     /** A datagram has come as far as the home's router. */
     void arrive(DirectBuffer datagram, int length, long from, long to) {
-        long nowUs = lane.nowUs();
+        long nowUs = lane.taskUs();
         if (receiver != null && (to == 0 ? attachment.openTo(from, nowUs) != 0 : attachment.letsIn(from, to, nowUs))) {
             receiver.onDatagram(datagram, length, from);
         }

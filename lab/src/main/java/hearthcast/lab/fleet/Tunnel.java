@@ -96,7 +96,7 @@ final class Tunnel {
             if (filled + HEADER_BYTES + length > bytes.capacity()) {
                 flush();
             }
-            long dueUs = trueUs.applyAsLong(Loop.nowUs()) + delayUs;
+            long dueUs = trueUs.applyAsLong(timers.nowUs()) + delayUs;
             bytes.putLong(filled + FROM_AT, Attachment.pack(from));
             bytes.putLong(filled + TO_AT, Attachment.pack(to));
             bytes.putInt(filled + DUE_AT, (int) dueUs);

@@ -12,8 +12,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class DelayLine {
     public static final int STEP_US = 1_000;
 
+    private static final long NO_TASK = Long.MIN_VALUE;
+
     private final Loop loop;
     private final Long2ObjectHashMap<List<Runnable>> steps = new Long2ObjectHashMap<>();
+    private long taskUs = NO_TASK;
 
     public DelayLine(Loop loop) {
         this.loop = loop;
@@ -26,14 +29,19 @@ public final class DelayLine {
         return new UnsafeBuffer(bytes);
     }
 
+    /** The loop's clock, which is read once for each of these tasks. A core asks the time dozens of times in one. */
+    public long nowUs() {
+        return taskUs == NO_TASK ? Loop.nowUs() : taskUs;
+    }
+
     /** The task never runs from within this call. Tasks with equal delays keep their order. */
     public void after(long delayUs, Runnable task) {
-        add((Loop.nowUs() + Math.max(0, delayUs) + STEP_US / 2) / STEP_US, task);
+        add((nowUs() + Math.max(0, delayUs) + STEP_US / 2) / STEP_US, task);
     }
 
     /** The same for a time on the loop's clock, which is never anticipated. */
     public void notBefore(long atUs, Runnable task) {
-        add(Math.ceilDiv(Math.max(atUs, Loop.nowUs()), STEP_US), task);
+        add(Math.ceilDiv(Math.max(atUs, nowUs()), STEP_US), task);
     }
 
     /** From now on the loop sleeps out each turn, once its timers have run and their packets have left. No packet wakes it. */
@@ -52,8 +60,16 @@ public final class DelayLine {
         if (due == null) {
             due = new ArrayList<>();
             steps.put(step, due);
-            loop.at(step * STEP_US, () -> steps.remove(step).forEach(Runnable::run));
+            loop.at(step * STEP_US, () -> run(steps.remove(step)));
         }
         due.add(task);
+    }
+
+    private void run(List<Runnable> due) {
+        for (Runnable task : due) {
+            taskUs = Loop.nowUs();
+            task.run();
+        }
+        taskUs = NO_TASK;
     }
 }

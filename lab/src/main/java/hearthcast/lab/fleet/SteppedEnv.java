@@ -3,14 +3,15 @@ package hearthcast.lab.fleet;
 import hearthcast.lab.rig.DelayLine;
 import hearthcast.protocol.Env;
 import hearthcast.transport.net.Sender;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
 /**
- * Hosts a home's transport. It wakes for nearly every packet, so it shares the lane's millisecond steps and leaves an
+ * Hosts a home's core or its transport. Each wakes for nearly every packet, so it shares the lane's millisecond steps and leaves an
  * overtaken wish to lapse, which costs less than setting and cancelling a timer of its own.
  */
-final class PathEnv implements Env {
+final class SteppedEnv implements Env {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Env home;
@@ -19,8 +20,9 @@ final class PathEnv implements Env {
     private final Runnable wake;
     private final Runnable alarm = this::onAlarm;
     private long wakeAtUs = NEVER;
+    private boolean isWaking;
 
-    PathEnv(Env home, DelayLine timers, Sender sender, Runnable wake) {
+    SteppedEnv(Env home, DelayLine timers, Sender sender, Runnable wake) {
         this.home = home;
         this.timers = timers;
         this.sender = sender;
@@ -29,7 +31,7 @@ final class PathEnv implements Env {
 
     @Override
     public long nowUs() {
-        return home.nowUs();
+        return timers.nowUs();
     }
 
     @Override
@@ -46,8 +48,18 @@ final class PathEnv implements Env {
     public void wakeAt(long atUs) {
         if (atUs < wakeAtUs) {
             wakeAtUs = atUs;
-            timers.notBefore(atUs, alarm);
+            setAlarm();
         }
+    }
+
+    @Override
+    public void wakeUrgentlyAt(long atUs) {
+        home.wakeUrgentlyAt(atUs);
+    }
+
+    @Override
+    public List<Long> ownAddresses() {
+        return home.ownAddresses();
     }
 
     @Override
@@ -58,7 +70,17 @@ final class PathEnv implements Env {
     private void onAlarm() {
         if (wakeAtUs <= nowUs()) {
             wakeAtUs = NEVER;
+            isWaking = true;
             wake.run();
+            isWaking = false;
+            setAlarm();
+        }
+    }
+
+    /** Each part of a node wishes for its own time at a wake, and only the earliest needs a step. */
+    private void setAlarm() {
+        if (!isWaking && wakeAtUs != NEVER) {
+            timers.notBefore(wakeAtUs, alarm);
         }
     }
 }
