@@ -9,6 +9,12 @@ One machine carries about a hundredth of a region, so it cannot say:
 3. Does size itself hide a fault, as it did before?
 4. After the whole region had failed: does half of it, with one origin and so the same load on that, come through once crowds leave a silent origin alone?
 
+Before the second round, with [the mass start](mass-start.md) mended and bids at origins rationed:
+
+5. Does an eighth keep its marks and promises when a ledger's machine is lost, a scheduler loses power and an origin stutters, with real delay between machines, and with only an eighth of the schedulers' limit?
+6. What do homes that wake on their lane's steps save? Alternate machines of that run get either build, which one noisy machine cannot tell apart.
+7. If the eighth holds: does the whole now carry its start and its live crowd, with the same faults?
+
 ## The table
 
 `homes-region` at `--shrink 1024`: every home, request, packet header, key and signature is real, and a top segment has 2 KB. Each column is one run, printed by `tools/drill-table`, without faults of servers.
