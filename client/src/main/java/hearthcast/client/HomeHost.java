@@ -3,6 +3,7 @@ package hearthcast.client;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.DirectoryOffer;
 import hearthcast.client.directory.HomeDirectory;
+import hearthcast.client.directory.Inquirer;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.client.health.Experience;
 import hearthcast.client.health.Lookout;
@@ -44,6 +45,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     private final SchedulerWatch schedulers;
     private final Experience experience;
     private final Lookout lookout;
+    private final Inquirer inquirer;
     private final Set<Pending<?>> open = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Throwable stoppedBy;
@@ -130,6 +133,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.transfers = loop.call(() -> new HomeTransport(loop, this.socket::sendToPeer, this.socket::routes));
         this.experience = directory.played().experience();
         this.lookout = new Lookout(experience, directory, enrolled.id());
+        this.inquirer = new Inquirer((shard, datagram) ->
+                loop.execute(() -> this.socket.send(shard, new UnsafeBuffer(datagram), datagram.length)));
         this.transport = new VerifyingTransport(lookout.watching(transfers), directory.verifier());
         this.schedulers = new SchedulerWatch(loop, this::greetShards);
     }
@@ -144,6 +149,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
                 watchAddresses();
             }
         });
+        directory.inquireThrough(inquirer);
         directory.retestWith(due -> loop.execute(() -> lookout.retest(due, this::greet, socket::route)));
         renewal = new KeyRenewal(enrolled, directory, join, dataDir, renewed -> loop.execute(() -> retireFor(renewed)));
     }
@@ -369,6 +375,10 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
     }
 
     private void onDatagram(DirectBuffer datagram, int length, long from) {
+        if (inquirer.onDatagram(datagram, length)) {
+            // The directory answers even while the shard sheds every ask, so this says nothing of the shard.
+            return;
+        }
         if (directory.topology().regions().get(HomeId.region(id())).shards().contains(from)) {
             schedulers.onHeard();
         }

@@ -32,6 +32,10 @@ public final class DirectoryFetcher {
     private final AdminClient client;
     private final TrustStore trust;
 
+    interface Carrier {
+        byte[] get(String target) throws IOException;
+    }
+
     /** The last directory whose signature was good, and by which keys. */
     private record Checked(SignedDirectory directory, Trust trust) {}
 
@@ -52,7 +56,10 @@ public final class DirectoryFetcher {
 
     /** Where the source's directory says that control is, for a home that has failed to enrol with this token. */
     public List<URI> controls(URI source, String token) throws IOException {
-        byte[] signed = excerpt(source, null, "&" + UNENROLLED + "=" + AdminClient.encode(Sha256.ofToken(token)))
+        byte[] signed = excerpt(
+                        null,
+                        "&" + UNENROLLED + "=" + AdminClient.encode(Sha256.ofToken(token)),
+                        target -> getPaced(source, target))
                 .offer()
                 .head();
         String servers = DirectoryRoot.verify(signed, trust.now()).servers();
@@ -96,9 +103,9 @@ public final class DirectoryFetcher {
     }
 
     /** A home's poll. */
-    ExcerptReply excerpt(URI source, @Nullable Excerpt known, String parameters) throws IOException {
+    ExcerptReply excerpt(@Nullable Excerpt known, String parameters, Carrier carrier) throws IOException {
         ExcerptReply reply =
-                ExcerptReply.parse(getPaced(source, ExcerptReply.POLL + query(standingVersion(known)) + parameters));
+                ExcerptReply.parse(carrier.get(ExcerptReply.POLL + query(standingVersion(known)) + parameters));
         learnRotations(reply.offer());
         return reply;
     }
@@ -164,7 +171,7 @@ public final class DirectoryFetcher {
     }
 
     /** What goes to homes is paced by the cap. */
-    private byte[] getPaced(URI source, String path) throws IOException {
+    byte[] getPaced(URI source, String path) throws IOException {
         return get(client.withTimeoutForSilence(TIMEOUT), source, path);
     }
 

@@ -32,6 +32,21 @@ public record ExcerptReply(
     /** Under the 30 s after which some proxies drop a silent request. */
     public static final long WATCH_MS = 25_000;
 
+    public ExcerptReply with(long pollAfterMs, byte[] otherTitles) {
+        return new ExcerptReply(
+                new DirectoryOffer(
+                        offer.head(),
+                        pollAfterMs,
+                        offer.rotations(),
+                        offer.wantsHead(),
+                        offer.uncheckedMs(),
+                        offer.calendarMs()),
+                version,
+                mayWatch,
+                hearsAllSchedulers,
+                otherTitles);
+    }
+
     public byte[] toBytes() {
         Packer out = new Packer().number(offer.rotations().size());
         offer.rotations().forEach(rotation -> out.sized(Json.MAPPER.writeValueAsBytes(rotation)));

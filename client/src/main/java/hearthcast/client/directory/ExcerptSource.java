@@ -52,7 +52,18 @@ public final class ExcerptSource {
 
     /** The titles for a home whose root is of version {@code after}, which is 0 if it has none. */
     public byte[] answer(ExcerptQuery query, long after) {
-        Set<TitleTree> news = after == 0 ? Set.of() : changedAfter(after);
+        return answer(query, after == 0 ? Set.of() : changedAfter(after, NEWS_BYTES));
+    }
+
+    /** The same with only as much news as leaves it within this size. What was asked for may still take more. */
+    public byte[] answer(ExcerptQuery query, long after, int mostBytes) {
+        byte[] asked = answer(query, Set.of());
+        Set<TitleTree> news =
+                after == 0 ? Set.of() : changedAfter(after, Math.min(NEWS_BYTES, mostBytes - asked.length));
+        return news.isEmpty() ? asked : answer(query, news);
+    }
+
+    private byte[] answer(ExcerptQuery query, Set<TitleTree> news) {
         Places named = new Places(placesOf(query));
         Places wanted = new Places(query.wanted());
         Places stale = new Places(query.stale());
@@ -68,12 +79,12 @@ public final class ExcerptSource {
     }
 
     /** From the top down, so that what does not fit is at least narrowed to ranges, in most of which a home holds nothing. */
-    private Set<TitleTree> changedAfter(long version) {
+    private Set<TitleTree> changedAfter(long version, int mostBytes) {
         Set<TitleTree> changed = new HashSet<>();
         Queue<TitleTree> next = new ArrayDeque<>(List.of(titles.top()));
         for (int bytes = 0; !next.isEmpty(); ) {
             TitleTree node = next.remove();
-            if (node.changedIn > version && bytes + TreeCodec.costOfOpening(node) <= NEWS_BYTES) {
+            if (node.changedIn > version && bytes + TreeCodec.costOfOpening(node) <= mostBytes) {
                 bytes += TreeCodec.costOfOpening(node);
                 changed.add(node);
                 if (node instanceof Fork fork) {

@@ -6,15 +6,18 @@ import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.client.directory.DirectoryRoot.Whereabouts;
+import hearthcast.client.directory.Inquirer.Call;
 import hearthcast.client.directory.PollTimer.Demand;
 import hearthcast.client.directory.TitleWishes.Batch;
 import hearthcast.client.health.Experience;
 import hearthcast.client.health.Subject;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.Backoff;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.auth.Credentials;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.transport.media.Manifest;
@@ -71,7 +74,8 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
     private static final long MAX_BACKOFF_MS = 60_000;
 
     private final int region;
-    private final Played played = new Played();
+    private final Courier courier = new Courier(HomeDirectory::nowMs);
+    private final Played played = new Played(courier);
     private final Experience experience = played.experience();
     private volatile Consumer<List<Subject>> retester = _ -> {};
     private final PollTriggers doubts = new PollTriggers();
@@ -117,7 +121,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         this.files = files;
         startedEmpty = current() == null;
         fetcher = new DirectoryFetcher(client, trust);
-        watch = new NewsWatch(client, threads, () -> timer.demand(Demand.NEWS));
+        watch = new NewsWatch(client, threads, () -> timer.demand(Demand.NEWS), courier::doubtHttpAt);
         sources = new HomeSources(join, region, new Random());
         opinions = new SecondOpinions(
                 threads,
@@ -154,7 +158,13 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         retester = task;
     }
 
+    /** From now on, and from the first {@link #reportAs}, it calls its region's schedulers by datagram where it can. */
+    public void inquireThrough(Inquirer inquirer) {
+        courier.sendThrough(inquirer);
+    }
+
     public void reportAs(Credentials current) {
+        courier.sealAs(current);
         me = current;
         watchesAs = current;
         if (revocation.isOpen(current.id(), listing())) {
@@ -517,6 +527,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         URI working = lastAnswered;
         addresses.sort(Comparator.comparing(address -> !address.equals(working)));
         for (URI address : addresses) {
+            courier.locate(address, shardOf(source));
             ExcerptReply reply = pull(address, wished.query(), false);
             if (reply != null) {
                 lastAnswered = address;
@@ -538,15 +549,33 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     /** Empty but for the schedulers of the home's own region. */
     private Optional<Subject> subject(URI source) {
-        Whereabouts known = whereabouts();
-        int place = known == null || region >= known.sources().size()
-                ? -1
-                : known.sources().get(region).indexOf(source);
+        int place = placeOf(source);
         return place < 0
                 ? Optional.empty()
                 : Optional.of(new Subject(
                         Subject.Service.DIRECTORY,
                         topology().regions().get(region).shards().get(place)));
+    }
+
+    /** The one of such a scheduler's shards that this home calls it through. */
+    private @Nullable Long shardOf(URI source) {
+        int place = placeOf(source);
+        Credentials current = me;
+        if (place < 0 || current == null) {
+            return null;
+        }
+        Region own = topology().regions().get(region);
+        int local = Math.floorMod(Scatter.mix(current.id()), own.shards().size() / own.schedulers());
+        return own.shards()
+                .get((local * own.schedulers() + place) % own.shards().size());
+    }
+
+    /** Among the schedulers of the home's region, or -1. */
+    private int placeOf(URI source) {
+        Whereabouts known = whereabouts();
+        return known == null || region >= known.sources().size()
+                ? -1
+                : known.sources().get(region).indexOf(source);
     }
 
     /** False if the source has failed. */
@@ -562,6 +591,9 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         synchronized (reporting) {
             if (hasPolled) {
                 revocation.review(current.id(), listing(), client, source);
+                if (revocation.isOpen(current.id(), listing())) {
+                    courier.doubtHttpAt(source);
+                }
                 played.repeatAll(client, current, Thread::startVirtualThread);
             }
             boolean hasSample = nowMs() >= sampleDueMs && played.sampleViewing();
@@ -578,13 +610,23 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
                     + urgency().inQuery()
                     + query.inQuery()
                     + (followsUp ? "&" + ExcerptReply.FOLLOWS_UP : "");
-            ExcerptReply reply = fetcher.excerpt(source, current(), parameters);
+            ExcerptReply reply = fetcher.excerpt(
+                    current(),
+                    parameters,
+                    target -> query.wanted().isEmpty()
+                            ? courier.carry(
+                                    source,
+                                    new Call(target, new byte[0]),
+                                    !isPressing && !followsUp,
+                                    () -> fetcher.getPaced(source, target))
+                            : fetcher.getPaced(source, target));
             merge(reply, fetcher.partsForHome(source, urgency()));
             onConfirmed(askedMs - reply.offer().uncheckedMs());
             hasFailed = hasFailed && isBehind(listing());
             return reply;
         } catch (IOException e) {
             hasFailed = true;
+            courier.doubtHttpAt(source);
             onFailure(e);
             return null;
         }

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,13 @@ final class NewsWatch {
     private final AdminClient client;
     private final ExecutorService threads;
     private final Runnable onEnded;
+    private final Consumer<URI> onFailed;
     private final AtomicReference<@Nullable Watch> open = new AtomicReference<>();
     private Future<?> running = CompletableFuture.completedFuture(true);
 
-    /** {@code onEnded} is run when there is news, or the scheduler has failed. */
-    NewsWatch(AdminClient client, ExecutorService threads, Runnable onEnded) {
+    /** {@code onEnded} is run when there is news, or the scheduler has failed. {@code onFailed} is then told first. */
+    NewsWatch(AdminClient client, ExecutorService threads, Runnable onEnded, Consumer<URI> onFailed) {
+        this.onFailed = onFailed;
         this.client = client.withTimeout(TIMEOUT);
         this.threads = threads;
         this.onEnded = onEnded;
@@ -55,6 +58,7 @@ final class NewsWatch {
     }
 
     private void await(Watch watch) {
+        boolean hasFailed = false;
         try {
             URI uri = watch.source.resolve(
                     ExcerptReply.WATCH + "?after=" + watch.after + "&" + ExcerptReply.WATCHER + "=" + name);
@@ -66,8 +70,12 @@ final class NewsWatch {
                     && System.nanoTime() - askedNs > TIMEOUT.toNanos() / 2);
         } catch (IOException | BadInput unanswered) {
             // The poll finds out why.
+            hasFailed = true;
         }
         if (open.compareAndSet(watch, null)) {
+            if (hasFailed) {
+                onFailed.accept(watch.source);
+            }
             onEnded.run();
         }
     }

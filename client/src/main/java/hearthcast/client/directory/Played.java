@@ -23,7 +23,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has been played, and from where. Only a home knows that, so each tells a scheduler after it has polled for the
- * directory, which is paced for any number of homes and needs no UDP. It is the homes' own word, and pays nobody.
+ * directory, which is paced for any number of homes. It is the homes' own word, and pays nobody.
  * Thread-safe.
  */
 public final class Played {
@@ -80,7 +79,7 @@ public final class Played {
     /**
      * What a home has played since its last one.
      *
-     * @param number the same in a repeat
+     * @param number the same in a repeat, and by either carrier
      * @param ageMs 0 but for a repeat
      * @param editions replaced ones that were played from the home's own cache
      * @param unconfirmed what was in earlier reports that had no answer, and may have been counted
@@ -94,7 +93,7 @@ public final class Played {
             @JsonSetter(nulls = Nulls.AS_EMPTY) Long number,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Long ageMs,
             Map<Count, Long> counts,
-            List<Integer> editions,
+            @JsonSetter(contentNulls = Nulls.SKIP) List<Integer> editions,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.SKIP)
             List<Tally> tallies,
@@ -170,6 +169,17 @@ public final class Played {
 
     /** For the next report. The polling thread's own. */
     private Optional<ViewSample> sample = Optional.empty();
+
+    private final Courier courier;
+
+    /** One that tells only by HTTP, if at all. */
+    public Played() {
+        this(new Courier(() -> 0));
+    }
+
+    Played(Courier courier) {
+        this.courier = courier;
+    }
 
     public void add(Count count, long amount) {
         totals.addAndGet(count.ordinal(), amount);
@@ -271,7 +281,7 @@ public final class Played {
             inUse.forEach(editions::remove);
             addReported(report);
             return true;
-        } catch (HttpTimeoutException late) {
+        } catch (HttpTimeoutException | Courier.MayHaveArrived late) {
             addReported(report);
             unanswered.put(scheduler, new Unanswered(report, sentNs, new AtomicBoolean()));
             return false;
@@ -339,9 +349,14 @@ public final class Played {
         counts.forEach((count, amount) -> unconfirmed.addAndGet(count.ordinal(), amount));
     }
 
-    private static byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {
+    private byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {
         byte[] body = Json.MAPPER.writeValueAsBytes(report);
-        return client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
+        String target = path(me, body);
+        return courier.carry(
+                scheduler,
+                new Inquirer.Call(target, body),
+                false,
+                () -> client.withTimeout(TIMEOUT).send(scheduler.resolve(target), "POST", body, MAX_REPORT_BYTES));
     }
 
     private void addReported(Report report) {
@@ -359,8 +374,8 @@ public final class Played {
         return ROUTE + "?seal=" + seal(new Mac().use(me.key()), report);
     }
 
-    /** Adds what a home reports, if it is enrolled and not revoked. Returns the replaced editions that it has played. */
-    public List<Integer> collect(Report report, byte[] body, long seal, Keyring keyring) {
+    /** Adds what a home reports, if it is enrolled and not revoked. Returns false for one that it has had before. */
+    public boolean collect(Report report, byte[] body, long seal, Keyring keyring) {
         Mac mac = new Mac();
         if (!mac.useHomeKey(keyring, report.epoch, report.home)
                 || seal(mac, body) != seal
@@ -373,7 +388,8 @@ public final class Played {
             throw new BadInput("this home runs a release before 0.6.0; upgrade it");
         }
         long nowNs = System.nanoTime();
-        if (heard.isNew(report.home, report.number, nowNs)) {
+        boolean isNew = heard.isNew(report.home, report.number, nowNs);
+        if (isNew) {
             if (!heard.wasSentBeforeStart(report.ageMs, nowNs)) {
                 report.counts.forEach(this::add);
                 addUnconfirmed(report.unconfirmed);
@@ -382,7 +398,7 @@ public final class Played {
                 addUnconfirmed(report.unconfirmed);
             }
         }
-        return report.editions.stream().filter(Objects::nonNull).toList();
+        return isNew;
     }
 
     /** The route's name keeps it apart from a datagram's seal. */

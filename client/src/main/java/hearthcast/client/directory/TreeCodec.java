@@ -33,10 +33,10 @@ final class TreeCodec {
         return read(in, TitleTree.TOP, true, in.number());
     }
 
-    /** About how many bytes more a node takes open than folded. */
+    /** How many bytes more a node takes open than folded, at most. */
     static int costOfOpening(TitleTree node) {
         return switch (node) {
-            case Leaf leaf -> leaf.packed.length - TitleTree.HASH_BYTES;
+            case Leaf leaf -> Short.BYTES + leaf.packed.length - TitleTree.HASH_BYTES;
             case Fork fork when fork.low.held > 0 && fork.high.held > 0 -> 2 + TitleTree.HASH_BYTES;
             default -> 2;
         };

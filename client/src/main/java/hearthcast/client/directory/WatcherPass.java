@@ -13,7 +13,7 @@ public record WatcherPass(long name, long home, long epoch, long seal) {
     /** The parameter that shows that a poll has a pass. */
     public static final String SEAL = "seal";
 
-    static WatcherPass of(long name, Credentials me) {
+    public static WatcherPass of(long name, Credentials me) {
         return new WatcherPass(name, me.id(), me.epoch(), sealOf(name, new Mac().use(me.key())));
     }
 
@@ -25,7 +25,7 @@ public record WatcherPass(long name, long home, long epoch, long seal) {
                 query.applyAsLong(SEAL));
     }
 
-    String inQuery() {
+    public String inQuery() {
         return "&" + ExcerptReply.WATCHER + "=" + name + "&home=" + home + "&epoch=" + epoch + "&" + SEAL + "=" + seal;
     }
 

@@ -16,7 +16,7 @@ public final class AdminRequest {
     private final byte[] body;
     private final InetSocketAddress caller;
 
-    AdminRequest(@Nullable String rawQuery, byte[] body, InetSocketAddress caller) {
+    public AdminRequest(@Nullable String rawQuery, byte[] body, InetSocketAddress caller) {
         this.caller = caller;
         this.body = body;
         for (String pair : rawQuery == null ? new String[0] : rawQuery.split("&", -1)) {

@@ -29,6 +29,14 @@ public final class Inbound {
         return length < Outbound.OVERHEAD_BYTES ? -1 : datagram.getLong(EnvelopeDecoder.homeEncodingOffset());
     }
 
+    /** The same for its {@link #type}. */
+    public static int claimedType(DirectBuffer datagram, int length) {
+        return length < Outbound.OVERHEAD_BYTES
+                ? -1
+                : Short.toUnsignedInt(
+                        datagram.getShort(Outbound.HEADER_AT + MessageHeaderDecoder.templateIdEncodingOffset()));
+    }
+
     /** For servers. On success {@code mac} is left using the sender's key, ready to seal a reply. */
     public boolean open(DirectBuffer datagram, int length, Keyring keyring, Mac mac) {
         return frame(datagram, length)

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -189,6 +190,10 @@ public final class DirectorySupply {
         return outlet.isBusy();
     }
 
+    Outlet outlet() {
+        return outlet;
+    }
+
     /** The one listener is shown each home's poll. */
     void onPoll(Consumer<AdminRequest> listener) {
         pollListener = listener;
@@ -226,16 +231,50 @@ public final class DirectorySupply {
     /** A home that is refused keeps no place among the polls to come, since it goes by its own back-off. */
     private AdminReply excerpt(AdminRequest request) {
         pollListener.accept(request);
-        String asked = request.optional(ExcerptQuery.PARAMETER);
-        ExcerptQuery query = asked == null ? ExcerptQuery.NOTHING : ExcerptQuery.parse(asked);
-        boolean followsUp = request.optional(ExcerptReply.FOLLOWS_UP) != null;
-        BooleanSupplier hearsAll = hearsAllSchedulers;
-        boolean mayWatch = hearsAll != null
-                && request.optional(WatcherPass.SEAL) != null
-                && schedule.backlogMs(nowMs()) < MOST_BACKLOG_FOR_WATCHERS_MS
-                && admit(WatcherPass.read(request::number));
-        Lane lane = followsUp ? lane(request, Lane.PAGE, Lane.PAGE_AGAIN) : lane(request, Lane.POLL, Lane.POLL_AGAIN);
+        Poll poll = new Poll(request);
+        Lane lane =
+                poll.followsUp ? lane(request, Lane.PAGE, Lane.PAGE_AGAIN) : lane(request, Lane.POLL, Lane.POLL_AGAIN);
         return outlet.pace(lane, () -> {
+            Draft draft = poll.draft();
+            return AdminReply.bytes(poll.finish(draft, draft.source.answer(poll.query, poll.after)));
+        });
+    }
+
+    /** The same reply, with less news if need be. Null if it is longer all the same, or cannot be paid for. */
+    byte @Nullable [] excerptWithin(AdminRequest request, int mostBytes, IntPredicate pay) throws IOException {
+        Poll poll = new Poll(request);
+        Draft draft = poll.draft();
+        // The titles' length may take one more byte to say.
+        int otherBytes = draft.reply.toBytes().length + 1;
+        byte[] titles = draft.source.answer(poll.query, poll.after, mostBytes - otherBytes);
+        int bytes = otherBytes + titles.length;
+        return bytes <= mostBytes && pay.test(bytes) ? poll.finish(draft, titles) : null;
+    }
+
+    /** @param reply without titles, and with the longest wait */
+    private record Draft(ExcerptSource source, ExcerptReply reply) {}
+
+    /** One home's poll, by either carrier. */
+    private final class Poll {
+        final AdminRequest request;
+        final long after;
+        final ExcerptQuery query;
+        final boolean followsUp;
+        final boolean mayWatch;
+
+        Poll(AdminRequest request) {
+            this.request = request;
+            after = request.number("after");
+            String asked = request.optional(ExcerptQuery.PARAMETER);
+            query = asked == null ? ExcerptQuery.NOTHING : ExcerptQuery.parse(asked);
+            followsUp = request.optional(ExcerptReply.FOLLOWS_UP) != null;
+            mayWatch = hearsAllSchedulers != null
+                    && request.optional(WatcherPass.SEAL) != null
+                    && schedule.backlogMs(nowMs()) < MOST_BACKLOG_FOR_WATCHERS_MS
+                    && admit(WatcherPass.read(request::number));
+        }
+
+        Draft draft() throws IOException {
             long unchecked = uncheckedMs.getAsLong();
             ExcerptSource source = excerpts();
             Listing listing = source.listing();
@@ -243,20 +282,29 @@ public final class DirectorySupply {
                 throw new IOException(
                         "this server's directory was signed by an earlier release; upgrade control first");
             }
-            long waitMs = followsUp || mayWatch ? 0 : nextPollInMs();
-            return AdminReply.bytes(new ExcerptReply(
-                            offer(
-                                    request,
-                                    waitMs,
-                                    unchecked,
-                                    listing,
-                                    signed -> signed.head().root()),
+            BooleanSupplier hearsAll = hearsAllSchedulers;
+            DirectoryOffer offer = offer(
+                    request,
+                    DirectoryOffer.MAX_POLL_MS,
+                    unchecked,
+                    listing,
+                    signed -> signed.head().root());
+            return new Draft(
+                    source,
+                    new ExcerptReply(
+                            offer,
                             listing.version(),
                             mayWatch,
                             hearsAll != null && hearsAll.getAsBoolean(),
-                            source.answer(query, request.number("after")))
-                    .toBytes());
-        });
+                            new byte[0]));
+        }
+
+        /** Books the next poll. */
+        byte[] finish(Draft draft, byte[] titles) {
+            return draft.reply
+                    .with(followsUp || mayWatch ? 0 : nextPollInMs(), titles)
+                    .toBytes();
+        }
     }
 
     /** One that has a place keeps it, so that it hears at once of a new key, or that its revocation is undone. */

@@ -25,7 +25,10 @@ import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Handler;
 import hearthcast.daemon.admin.Listener;
+import hearthcast.protocol.Env;
+import hearthcast.protocol.Node;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Repute;
 import hearthcast.server.bootstrap.Replicas;
@@ -42,6 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -132,6 +136,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final Voices voices = new Voices(new SecureRandom().nextLong(), () -> Loop.nowUs() / 1_000);
     private final BusyTitles playedFromCaches = new BusyTitles();
     private final @Nullable Listener homes;
+    private volatile @Nullable Handler reports;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
     private final CountDownLatch ready = new CountDownLatch(1);
     private final CountDownLatch checked = new CountDownLatch(1);
@@ -307,6 +312,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         return playedFromCaches.recent();
     }
 
+    /** Only for a scheduler: takes homes' calls by datagram at one of its shards. */
+    public <N extends Node> InquiryDesk<N> deskBefore(N shard, Env env) {
+        return new InquiryDesk<>(env, this, supply, Objects.requireNonNull(reports), shard);
+    }
+
     /** What this scheduler's homes say of servers. */
     public Voices voices() {
         return voices;
@@ -450,21 +460,24 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         played.reportUnconfirmedTo(admin.metrics());
         ViewingDesk viewing = ViewingDesk.serve(admin, this::listing, this::isps, () -> Loop.nowUs() / 1_000);
         PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
-        supply.serveReports(listener, Played.ROUTE, Played.MAX_REPORT_BYTES, request -> {
+        Handler handler = request -> {
             Played.Report report = request.json(Played.Report.class);
-            for (int id : played.collect(report, request.body(), request.number("seal"), get())) {
+            boolean isNew = played.collect(report, request.body(), request.number("seal"), get());
+            for (int id : report.editions()) {
                 if (id >= 0 && listing().isReplaced(id)) {
                     playedFromCaches.touch(id);
                 }
             }
-            if (report.ageMs() == 0) {
+            if (isNew && report.ageMs() == 0) {
                 long address = Addresses.ofSender(request.caller());
                 voices.hear(report.home(), address, report.words());
                 report.viewing().stream().limit(1).forEach(sample -> viewing.hear(report.home(), address, sample));
             }
             Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
             return tally == null || supply.isBusy() ? AdminReply.empty() : AdminReply.json(tally);
-        });
+        };
+        supply.serveReports(listener, Played.ROUTE, Played.MAX_REPORT_BYTES, handler);
+        reports = handler;
     }
 
     private void hearUnenrolled(AdminRequest poll) {

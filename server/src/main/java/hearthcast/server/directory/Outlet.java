@@ -24,7 +24,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a server answers homes over HTTP, but for enrolment, within its share of the cap, in every second. Replies wait in lanes that
+ * Keeps what a server answers homes' calls to its directory within its share of the cap, in every second. Replies wait in lanes that
  * each get a part of the share, so that no kind of request starves another. One that would wait too long is refused:
  * what is sent then arrives before its caller gives up, however many ask. Thread-safe.
  */
@@ -88,11 +88,14 @@ final class Outlet {
     private final AtomicLong admitted = new AtomicLong();
     private final LongAdder sentBytes = new LongAdder();
     private final LongAdder refused = new LongAdder();
+    private final LongAdder byHttp = new LongAdder();
+    private final LongAdder byDatagram = new LongAdder();
 
     /** Before a server has a directory, it only has refusals to send. */
     private volatile long shareBytesPerS = CapSplit.LEAST_OF_CONTROL_REPLICA;
 
     private long lastServedBytes;
+    private int waiting;
 
     /** {@code meter} is told of all bytes before they are sent, by one thread at a time. */
     Outlet(LongConsumer meter) {
@@ -131,6 +134,38 @@ final class Outlet {
         metrics.gauge(
                 "directory_cap_bytes_per_second", "This server's share of the cap.", () -> (double) shareBytesPerS);
         metrics.counter("directory_refused", "Homes' requests turned away for want of that share.", refused::sum);
+        String help = "Replies to homes' calls to the directory, refusals included.";
+        metrics.counter("directory_replies", help, byHttp::sum, "carrier", "http");
+        metrics.counter("directory_replies", help, byDatagram::sum, "carrier", "datagram");
+    }
+
+    long repliesByHttp() {
+        return byHttp.sum();
+    }
+
+    /**
+     * Pays for so much of a datagram, if there is room now and no reply waits for it. A home that gets no answer asks by HTTP, and so
+     * has its turn in a lane. Never blocks for long.
+     */
+    boolean payNow(int bytes, boolean isFirst) {
+        lock.lock();
+        try {
+            fill();
+            if (waiting > 0 || bucket.bytes() < bytes) {
+                return false;
+            }
+            charge(bytes);
+            byDatagram.add(isFirst ? 1 : 0);
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void charge(long bytes) {
+        bucket.charge(bytes);
+        sentBytes.add(bytes);
+        meter.accept(bytes);
     }
 
     /** Blocks until the reply may begin, and returns it paced. If that would take too long, it returns a refusal. */
@@ -169,7 +204,7 @@ final class Outlet {
         return pace(Lane.REFUSAL, () -> AdminReply.error(503, String.valueOf(why.getMessage())));
     }
 
-    private static byte[] bytesOf(AdminReply reply) throws IOException {
+    static byte[] bytesOf(AdminReply reply) throws IOException {
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         reply.body().writeTo(whole);
         return whole.toByteArray();
@@ -203,7 +238,7 @@ final class Outlet {
     boolean isBusy() {
         lock.lock();
         try {
-            return next() != null;
+            return waiting > 0;
         } finally {
             lock.unlock();
         }
@@ -231,6 +266,7 @@ final class Outlet {
         try {
             queue.servedBytes = Math.max(queue.servedBytes, lastServedBytes);
             queue.waiters.add(me);
+            waiting++;
             queue.waitingBytes += me.leftBytes;
             while (true) {
                 fill();
@@ -246,11 +282,10 @@ final class Outlet {
                 } else if (bucket.bytes() < cost) {
                     var _ = me.turn.awaitNanos((long) (1e9 * (double) (cost - bucket.bytes()) / rate()));
                 } else {
-                    bucket.charge(cost);
                     lastServedBytes = queue.servedBytes;
                     queue.servedBytes += lane == Lane.PRESSING ? cost / PRESSING_WEIGHT : cost;
-                    sentBytes.add(cost);
-                    meter.accept(cost);
+                    charge(cost);
+                    byHttp.add(isFirst ? 1 : 0);
                     return piece;
                 }
             }
@@ -259,6 +294,7 @@ final class Outlet {
             throw new InterruptedIOException();
         } finally {
             queue.waiters.remove(me);
+            waiting--;
             queue.waitingBytes -= me.leftBytes;
             wakeNext();
             lock.unlock();

@@ -33,6 +33,7 @@ final class OwnCounts {
     private static final String ENROLLED = "control_enrolled";
     private static final String DROPPED = "reserved_dropped_bytes";
     private static final String UPLOADS = "origin_uploads";
+    private static final String REPLIES = "directory_replies";
     private static final String SENT = "origin_egress_bytes";
 
     private record Reading(long atMs, ServerStatus status) {}
@@ -93,7 +94,7 @@ final class OwnCounts {
             case PLAY -> isCapFull(servers) || rate(servers, SHORT_MS, "origin_leases_shed") > 0 || losesAll(servers);
             case SHARD -> now(servers, "scheduler_boxes", Integer.toString(post.shard())) == 0;
             case ENROLMENT -> true;
-            case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0;
+            case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0 || repliesOnlyByDatagram(servers);
             case LEDGER ->
                 receiptsWait(servers) || isOverCap(post) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
             case ORIGIN ->
@@ -152,6 +153,11 @@ final class OwnCounts {
             case LEDGER -> growth(servers, DROPPED) + growth(servers, "ledger_over_cap");
         };
         return turnedAway > 0;
+    }
+
+    /** A scheduler sends homes to its TCP port when that has been idle for half this time. */
+    private boolean repliesOnlyByDatagram(List<Server> scheduler) {
+        return rate(scheduler, LONG_MS, REPLIES, "datagram") > 0 && rate(scheduler, LONG_MS, REPLIES, "http") == 0;
     }
 
     private boolean receiptsWait(List<Server> group) {
@@ -213,12 +219,12 @@ final class OwnCounts {
     }
 
     /** A second, over at least so long. NaN unless each of those that answer has been read for that long, and any does. */
-    private double rate(List<Server> servers, long overMs, String counter) {
+    private double rate(List<Server> servers, long overMs, String counter, String... labels) {
         return of(servers)
                 .mapToDouble(own -> own.reversed().stream()
                         .filter(then -> own.getLast().atMs - then.atMs >= overMs)
                         .findFirst()
-                        .map(then -> (own.getLast().status.sum(counter) - then.status.sum(counter))
+                        .map(then -> (own.getLast().status.sum(counter, labels) - then.status.sum(counter, labels))
                                 * 1e3
                                 / (double) (own.getLast().atMs - then.atMs))
                         .orElse(Double.NaN))

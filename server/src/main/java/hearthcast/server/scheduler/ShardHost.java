@@ -112,12 +112,15 @@ final class ShardHost implements AutoCloseable {
                             loop,
                             new RoutedSocket(socket, directory),
                             wiring,
-                            host -> new Reserver<>(
-                                    host,
-                                    directory,
-                                    quota,
-                                    () -> directory.standing(local),
-                                    env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT)))
+                            host -> directory.deskBefore(
+                                    new Reserver<>(
+                                            host,
+                                            directory,
+                                            quota,
+                                            () -> directory.standing(local),
+                                            env -> new Shard(env, region, place, directory, directory, Tuning.DEFAULT)),
+                                    host))
+                    .next()
                     .core();
             shard.passWordsTo(directory.voices());
             socket.dedicate(READ_EVERY_US);

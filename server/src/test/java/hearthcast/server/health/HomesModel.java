@@ -280,7 +280,9 @@ final class HomesModel {
 
     private ServerStatus status(Server server) {
         List<Sample> all = new ArrayList<>();
-        counters.get(server).forEach((name, value) -> all.add(new Sample(name, Map.of(), value)));
+        counters.get(server)
+                .forEach((name, value) -> all.add(new Sample(
+                        name, name.equals("directory_replies") ? Map.of("carrier", "datagram") : Map.of(), value)));
         if (server.role() == Role.ORIGIN) {
             all.add(new Sample("origin_lending", Map.of(), 1));
             all.add(new Sample(

@@ -72,6 +72,19 @@ class JudgeTest {
     }
 
     @Test
+    void oneNetworkIsBelievedOfASchedulerThatAnswersOnlyDatagrams() {
+        HomesModel model = new HomesModel(0, 1).withHomes(12, 1);
+        Subject shut = model.subjects(Service.DIRECTORY).getFirst();
+        model.isHidden = (_, subject) -> subject.equals(shut);
+        model.run(120, _ -> {
+            model.count(model.serverOf(shut), "directory_egress_bytes", 100);
+            model.count(model.serverOf(shut), "directory_replies", 1);
+        });
+
+        assertThat(names(model.judgement)).containsExactly(model.serverOf(shut).name());
+    }
+
+    @Test
     void oneBoxIsBelievedOfALedgerThatPaysNobody() {
         HomesModel model = new HomesModel(0, 1).withHomes(1, 1);
         model.isHidden = (_, subject) -> subject.service() == Service.LEDGER;

@@ -25,7 +25,7 @@ final class AskGenerator implements Meter {
     AskGenerator(Resources resources, RegionHomes fleet, BenchSettings settings, boolean spins) {
         this.fleet = fleet;
         this.settings = settings;
-        polls = new HomePolls(fleet, settings.schedulers());
+        polls = new HomePolls(fleet, settings.schedulers(), resources.add(new PollSockets(fleet)));
         List<RingBuffer> queues = Handover.queues(fleet.threads());
         for (int thread = 0; thread < fleet.threads(); thread++) {
             drivers.add(resources.add(new PlacementDriver(fleet, thread, queues, spins)));

@@ -19,6 +19,8 @@ enum Count {
     POLLS,
     LOOK_UPS,
     POLLS_FAILED,
+    /** Those, and the reports that follow them, which did not go by datagram. */
+    CALLS_BY_HTTP,
 
     /** Answers that left a viewer without sources. */
     SHORT_ANSWERS,

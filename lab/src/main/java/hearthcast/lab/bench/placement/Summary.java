@@ -62,6 +62,7 @@ final class Summary {
         result.put("polls_per_s", tally.get(Count.POLLS) / seconds);
         result.put("look_ups_per_s", tally.get(Count.LOOK_UPS) / seconds);
         result.put("polls_failed", tally.get(Count.POLLS_FAILED));
+        result.put("calls_by_http", tally.get(Count.CALLS_BY_HTTP));
         result.put("copy_asks_per_s", tally.get(Count.COPY_ASKS) / seconds);
         result.put("notices_per_decision", ratio(tally.get(Count.NOTICES), decided));
         result.put("orders_per_s", tally.get(Count.ORDERS) / seconds);
