@@ -104,7 +104,11 @@ final class Appender extends LogAppenderBase {
                 AppendEntriesRequestProto empty = getLeaderState()
                         .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
                 long askedNs = System.nanoTime();
-                if (pulse.beat(empty).getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                AppendEntriesReplyProto reply = pulse.beat(empty);
+                if (CallBack.isComplaint(reply)) {
+                    session.onComplaint(OtherReplicas.index(getFollower().getId()));
+                }
+                if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
                     getFollower().updateLastRpcResponseTime();
                     session.onFollowerHeard();
                     session.onAnswer(askedNs);

@@ -18,6 +18,9 @@ final class ElectionTimeout implements DivisionProperties {
     static final Duration HALVES_AFTER = Duration.ofSeconds(15);
     private static final int MOST_DOUBLINGS = 3;
 
+    /** Enough for a vote on disks that are just within {@link Stall#STORING}. */
+    private static final int MOST_FOR_VOTES = 6;
+
     private final DivisionProperties usual;
     private final RaftProperties settings;
     private final LongSupplier clockNs;
@@ -47,7 +50,7 @@ final class ElectionTimeout implements DivisionProperties {
         return timeout;
     }
 
-    /** A peer has answered a vote or a beat. All calls that one pause held up count as one. */
+    /** A peer has answered a pre-vote or a beat. All calls that one pause held up count as one. */
     synchronized void onAnswer(long askedNs) {
         long nowNs = clockNs.getAsLong();
         long leastNs = minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
@@ -56,13 +59,27 @@ final class ElectionTimeout implements DivisionProperties {
             neededNs = nowNs;
         }
         if (nowNs - askedNs > leastNs && askedNs - raisedNs >= 0) {
-            doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
-            raisedNs = nowNs;
-            // Until it first has a leader, Ratis goes by these instead.
-            if (minRpcTimeout().compareTo(Rpc.firstElectionTimeoutMin(settings)) > 0) {
-                Rpc.setFirstElectionTimeoutMax(settings, maxRpcTimeout());
-                Rpc.setFirstElectionTimeoutMin(settings, minRpcTimeout());
-            }
+            raiseTo(Math.max(doublings, Math.min(MOST_DOUBLINGS, doublings + 1)));
+        }
+    }
+
+    /** A vote has been stored, here or at a peer. Each that comes too late costs a whole election, so the next gets all that this took. */
+    synchronized void onVoted(long askedNs) {
+        onAnswer(askedNs);
+        long tookNs = clockNs.getAsLong() - askedNs;
+        while (doublings() < MOST_FOR_VOTES && minRpcTimeout().toLong(TimeUnit.NANOSECONDS) < tookNs) {
+            neededNs = clockNs.getAsLong();
+            raiseTo(doublings + 1);
+        }
+    }
+
+    private void raiseTo(int more) {
+        doublings = more;
+        raisedNs = clockNs.getAsLong();
+        // Until it first has a leader, Ratis goes by these instead.
+        if (minRpcTimeout().compareTo(Rpc.firstElectionTimeoutMin(settings)) > 0) {
+            Rpc.setFirstElectionTimeoutMax(settings, maxRpcTimeout());
+            Rpc.setFirstElectionTimeoutMin(settings, minRpcTimeout());
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's connection to a follower, dialled again whenever it breaks. One thread calls; any may close it. */
 final class FollowerLink implements AutoCloseable {
     /** Twice what makes a leader unhealthy. Without any limit, one connection that a firewall has forgotten would never be replaced. */
-    private static final int STORE_TIMEOUT_MS = 2 * (int) Stall.COMMITTING.toMillis();
+    static final int STORE_TIMEOUT_MS = 2 * (int) Stall.COMMITTING.toMillis();
 
     private final OtherReplicas peers;
     private final int follower;

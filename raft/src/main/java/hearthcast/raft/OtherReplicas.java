@@ -66,6 +66,11 @@ final class OtherReplicas {
         return Waiver.fromBytes(ask(peer, Kind.WAIVER));
     }
 
+    /** Returns once the peer has shaken hands, for which it needs no disk. */
+    void greet(int peer) throws IOException {
+        dial(new Socket(), peer).close();
+    }
+
     private byte[] ask(int peer, Kind question) throws IOException {
         try (ReplicaConnection connection = dial(new Socket(), peer)) {
             connection.send(question, new byte[0]);
@@ -75,7 +80,10 @@ final class OtherReplicas {
 
     RequestVoteReplyProto askVote(RequestVoteRequestProto request) throws IOException {
         int peer = index(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-        try (ReplicaConnection connection = dial(new Socket(), peer)) {
+        Socket socket = new Socket();
+        try (ReplicaConnection connection = dial(socket, peer)) {
+            // A vote waits for the peer's disk. The election has its own timeout, and learns from a late answer.
+            socket.setSoTimeout(FollowerLink.STORE_TIMEOUT_MS);
             connection.send(Kind.VOTE, request);
             return RequestVoteReplyProto.parseFrom(connection.receiveReply().body());
         }

@@ -81,7 +81,11 @@ final class RatisPlug implements ServerFactory, RaftServerRpc {
         long askedNs = System.nanoTime();
         session.beforeStanding(request);
         RequestVoteReplyProto reply = peers.askVote(request);
-        session.onAnswer(askedNs);
+        if (request.getPreVote()) {
+            session.onAnswer(askedNs);
+        } else {
+            session.onVoted(askedNs);
+        }
         return reply;
     }
 

@@ -38,12 +38,16 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a Ratis server, from a restored snapshot until it is closed, with the guards that stand between it and its
  * peers. The supervisor starts, checks and closes it; the other methods are thread-safe.
  */
 final class RatisSession {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisSession.class);
+
     /** A leader that no follower has answered for this long steps down. Ratis checks only while it is idle. */
     private static final Duration LONELY = Duration.ofSeconds(2);
 
@@ -65,6 +69,11 @@ final class RatisSession {
     private final RaftServer.Division division;
     private final DivisionInfo info;
     private final ElectionTimeout timeout;
+    private final CallBack callBack;
+    private final String name;
+
+    /** By follower, when it last said that it cannot call this leader. */
+    private final Map<Integer, Long> complainedNs = new ConcurrentHashMap<>();
 
     /** Ratis checks an append's term and writes its entries in two steps. A vote must not come between them. */
     private final ReentrantLock peerCalls = new ReentrantLock();
@@ -128,6 +137,8 @@ final class RatisSession {
         division = server.getDivision(group.getGroupId());
         info = division.getInfo();
         timeout = ElectionTimeout.installIn(division);
+        callBack = new CallBack(config, new OtherReplicas(config, lineage), this::leader);
+        name = config.name();
     }
 
     void start() throws IOException {
@@ -135,6 +146,7 @@ final class RatisSession {
             server.start();
             LogEviction.installIn(division.getRaftLog());
             started = true;
+            callBack.start();
             stoodNs = System.nanoTime();
         } catch (RuntimeException e) {
             throw new IOException(e);
@@ -156,7 +168,7 @@ final class RatisSession {
         }
         if (!info.isCandidate()) {
             stoodNs = System.nanoTime();
-        } else if (System.nanoTime() - stoodNs > MUTE.toNanos()) {
+        } else if (System.nanoTime() - stoodNs > MUTE.toNanos() + timeout.maxRpcTimeout().toLong(TimeUnit.NANOSECONDS)) {
             throw new IOException("its vote could not be stored");
         }
         purgeALittle();
@@ -171,6 +183,11 @@ final class RatisSession {
         if (!info.isLeader()) {
             onFollowerHeard();
             storedAtFollowers.clear();
+            complainedNs.clear();
+        } else if (isUncalled()) {
+            LOG.warn("{}: neither follower can call it, so it stands aside; check its firewall and its address", name);
+            complainedNs.clear();
+            standAside();
         } else if (isInTheWay() || System.nanoTime() - followerHeardNs > LONELY.toNanos() * timeout.factor()) {
             stepDown();
         }
@@ -197,6 +214,12 @@ final class RatisSession {
         return commits.isOverLimit();
     }
 
+    /** By the word of both followers, who can call each other, and so can go on without it. */
+    private boolean isUncalled() {
+        complainedNs.values().removeIf(atNs -> System.nanoTime() - atNs > LONELY.toNanos());
+        return complainedNs.size() == ReplicaConfig.MEMBERS - 1;
+    }
+
     /** A leader commits nothing that it has not stored. If the others' disks are no faster, an election would not help. */
     private boolean isInTheWay() {
         long own = storedIndex();
@@ -214,6 +237,7 @@ final class RatisSession {
     /** Returns once nothing touches the machine or the directory any more. */
     void close() throws IOException, InterruptedException {
         closing = true;
+        callBack.close();
         // Lets the call in progress finish, and is never released.
         var _ = peerCalls.tryLock(ReplicaConnection.TIMEOUT_MS, TimeUnit.MILLISECONDS);
         requests.failAll(new ReplicaUnavailable(Reason.NOT_LEADER, -1));
@@ -332,15 +356,27 @@ final class RatisSession {
         if (electionEnders.get() > 0) {
             throw new IOException("an earlier election may not have ended");
         }
-        DurableFiles.sync(dir.segments());
+        if (!request.getPreVote()) {
+            DurableFiles.sync(dir.segments());
+        }
     }
 
+    /** A pre-vote binds nobody and stores nothing. */
     RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
         checkFloor(request);
-        PeerCall<RequestVoteReplyProto> vote = () -> server.requestVote(request);
-        RequestVoteReplyProto reply = alone(peerCalls, request.getPreVote() ? vote : () -> mayEndElection(vote));
-        DurableFiles.sync(dir.segments());
-        return reply;
+        if (request.getPreVote()) {
+            return alone(peerCalls, () -> server.requestVote(request));
+        }
+        long askedNs = System.nanoTime();
+        return mayEndElection(() -> {
+            RequestVoteReplyProto reply = alone(peerCalls, () -> server.requestVote(request));
+            DurableFiles.sync(dir.segments());
+            onVoted(askedNs);
+            // On a slow disk its own timeout has run out meanwhile, and it would stand against the one that it has just elected.
+            long dueNs = System.nanoTime() + timeout.minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+            mayStandAtNs = reply.getServerReply().getSuccess() && dueNs - mayStandAtNs > 0 ? dueNs : mayStandAtNs;
+            return reply;
+        });
     }
 
     AppendEntriesReplyProto onAppend(AppendEntriesRequestProto request) throws IOException {
@@ -354,7 +390,9 @@ final class RatisSession {
         if (!request.hasPreviousLog()
                 && request.getEntriesCount()
                         == 0) { // A beat acknowledges nothing, and must not wait behind the append that it covers for.
-            return alone(beats, () -> mayEndElection(() -> server.appendEntries(request)));
+            return callBack.withComplaint(
+                    alone(beats, () -> mayEndElection(() -> server.appendEntries(request))),
+                    OtherReplicas.index(RaftPeerId.valueOf(request.getServerRequest().getRequestorId())));
         }
         return alone(peerCalls, () -> {
             AppendEntriesReplyProto reply = mayEndElection(() -> server.appendEntries(request));
@@ -408,6 +446,14 @@ final class RatisSession {
 
     void onAnswer(long askedNs) {
         timeout.onAnswer(askedNs);
+    }
+
+    void onVoted(long askedNs) {
+        timeout.onVoted(askedNs);
+    }
+
+    void onComplaint(int follower) {
+        complainedNs.put(follower, System.nanoTime());
     }
 
     void onFollowerHeard() {

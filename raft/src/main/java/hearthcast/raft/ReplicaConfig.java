@@ -16,6 +16,7 @@ import javax.net.ssl.SSLContext;
  * @param tls presents this server's certificate, and trusts the cluster's authority alone
  * @param snapshotEveryBytes the most log that is applied between snapshots
  * @param recoverCommand the command line that calls {@link Replica#recover} for this replica, for messages
+ * @param entrances where clients call each member by TCP, if that is known
  */
 public record ReplicaConfig(
         UUID cluster,
@@ -26,8 +27,22 @@ public record ReplicaConfig(
         List<InetSocketAddress> members,
         SSLContext tls,
         long snapshotEveryBytes,
-        String recoverCommand) {
+        String recoverCommand,
+        List<InetSocketAddress> entrances) {
     public static final int MEMBERS = 3;
+
+    public ReplicaConfig(
+            UUID cluster,
+            String group,
+            int index,
+            Path dir,
+            InetSocketAddress listen,
+            List<InetSocketAddress> members,
+            SSLContext tls,
+            long snapshotEveryBytes,
+            String recoverCommand) {
+        this(cluster, group, index, dir, listen, members, tls, snapshotEveryBytes, recoverCommand, List.of());
+    }
 
     public ReplicaConfig {
         members = List.copyOf(members);

@@ -35,6 +35,19 @@ class ElectionTimeoutTest {
     }
 
     @Test
+    void oneSlowVoteGivesTheNextAllTheTimeThatItTook() {
+        TimeDuration second = TimeDuration.ONE_SECOND;
+        ElectionTimeout timeout =
+                new ElectionTimeout(new Usual(second, second, second, second), new RaftProperties(), () -> nowNs);
+        nowNs = 9_000_000_000L;
+        timeout.onVoted(0);
+        assertThat(timeout.minRpcTimeoutMs()).isEqualTo(16_000);
+
+        nowNs += 4 * ElectionTimeout.HALVES_AFTER.toNanos();
+        assertThat(timeout.minRpcTimeoutMs()).isEqualTo(1_000);
+    }
+
+    @Test
     void aLeaderIsElectedThoughEveryVoteTakesLongerThanTheUsualTimeout(@TempDir Path dir) throws Exception {
         try (Group group = new Group(dir)) {
             group.wires.delayBy(220);

@@ -10,11 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A relay on each directed pair of three replicas. A replica that is cut off sees silence, not closed sockets. */
 final class Wires implements AutoCloseable {
     private final List<InetSocketAddress> listens = new ArrayList<>();
     private final ServerSocket[][] relays = new ServerSocket[3][3];
+    final AtomicInteger refusals = new AtomicInteger();
+    private final Set<List<Integer>> refused = ConcurrentHashMap.newKeySet();
     private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
 
     private volatile int bytesPerS = Integer.MAX_VALUE;
@@ -51,6 +54,11 @@ final class Wires implements AutoCloseable {
         cutOff.add(index);
     }
 
+    /** New calls from the one to the other are hung up on. */
+    void refuse(int from, int to) {
+        refused.add(List.of(from, to));
+    }
+
     /** Each connection carries about this much. */
     void slowTo(int bytesPerS) {
         this.bytesPerS = bytesPerS;
@@ -62,6 +70,7 @@ final class Wires implements AutoCloseable {
 
     void heal() {
         cutOff.clear();
+        refused.clear();
     }
 
     @Override
@@ -89,6 +98,10 @@ final class Wires implements AutoCloseable {
         try (near;
                 Socket far = new Socket()) {
             awaitHealed(from, to);
+            if (refused.contains(List.of(from, to))) {
+                refusals.incrementAndGet();
+                return;
+            }
             far.connect(listens.get(to));
             Thread.startVirtualThread(() -> pump(far, near, from, to));
             pump(near, far, from, to);

@@ -175,7 +175,10 @@ public final class Replicas {
                 cluster.tls().context(),
                 snapshotEveryBytes,
                 "hearthcast recover --cluster %s --role %s --index %d --data %s"
-                        .formatted(Shell.word(cluster.path()), me.role().label(), me.index(), Shell.word(dataDir)));
+                        .formatted(Shell.word(cluster.path()), me.role().label(), me.index(), Shell.word(dataDir)),
+                members.stream()
+                        .map(each -> InetSocketAddress.createUnresolved(each.host(), each.adminPort()))
+                        .toList());
     }
 
     public static String group(Server server) {
