@@ -87,6 +87,7 @@ final class RatisSession {
     private final Stall commits = new Stall(Stall.COMMITTING);
     private final Map<Integer, Long> storedAtFollowers = new ConcurrentHashMap<>();
     private volatile long mayStandAtNs = System.nanoTime();
+    private volatile long mayTryAtNs = System.nanoTime();
     private volatile long stoodNs = System.nanoTime();
     private volatile long leadersCommitIndex = -1;
 
@@ -349,7 +350,7 @@ final class RatisSession {
     /** Before this replica asks for a vote. Asking counts its own, which must be allowed and durable. */
     void beforeStanding(RequestVoteRequestProto request) throws IOException {
         stoodNs = System.nanoTime();
-        if (System.nanoTime() - mayStandAtNs < 0) {
+        if (System.nanoTime() - mayStandAtNs < 0 || (request.getPreVote() && System.nanoTime() - mayTryAtNs < 0)) {
             throw new IOException("standing aside");
         }
         checkFloor(request);
@@ -373,8 +374,9 @@ final class RatisSession {
             DurableFiles.sync(dir.segments());
             onVoted(askedNs);
             // On a slow disk its own timeout has run out meanwhile, and it would stand against the one that it has just elected.
-            long dueNs = System.nanoTime() + timeout.minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
-            mayStandAtNs = reply.getServerReply().getSuccess() && dueNs - mayStandAtNs > 0 ? dueNs : mayStandAtNs;
+            if (reply.getServerReply().getSuccess()) {
+                mayTryAtNs = System.nanoTime() + timeout.minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+            }
             return reply;
         });
     }
