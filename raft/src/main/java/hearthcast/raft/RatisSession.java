@@ -56,6 +56,9 @@ final class RatisSession {
     /** A candidate asks for votes far more often. If it cannot store its own, Ratis ends its elections and tells nobody. */
     private static final Duration MUTE = Duration.ofSeconds(15);
 
+    /** One for its vote, and one for the folder. */
+    private static final int VOTERS_SYNCS = 2;
+
     private static final int PURGE_STEPS = 64;
     private static final Duration CLOSING = Duration.ofSeconds(30);
 
@@ -357,8 +360,15 @@ final class RatisSession {
         if (electionEnders.get() > 0) {
             throw new IOException("an earlier election may not have ended");
         }
-        if (!request.getPreVote()) {
+        if (request.getPreVote()) {
+            return;
+        }
+        long startNs = System.nanoTime();
+        try {
             DurableFiles.sync(dir.segments());
+        } finally {
+            // An election that has run out of time interrupts this, and then gets no answer to learn from.
+            onVoted(startNs - VOTERS_SYNCS * (System.nanoTime() - startNs));
         }
     }
 
