@@ -162,3 +162,28 @@ Within a group, three folders as `init` made them look like a new group. A ledge
 
 A blank replica now waits for a directory, without which it could serve no box anyway, and counts as lost if the mark is there. `ledger found` overrides that.
 Control looks every 5 s, once all its replicas are upgraded. Credit before that, or a directory from before the mark, is not covered.
+
+## An election on slow disks
+
+With 3 s a sync, a vote takes the candidate's two syncs and the voter's two. A call was given up after 3 s, the timeout stopped at 6.4 s, and pre-votes synced too, though they store nothing.
+
+| Step | With the leader cut off or paused |
+|---|---|
+| Pre-votes do not sync, a vote is awaited for 32 s, and the timeout goes straight to what a late answer took | No leader in 120 s. Ratis interrupts an election's threads when it times out, so the candidate's sync threw, no vote was sent, and no answer came to learn from. |
+| **The candidate also learns from its own sync** | Elected after 31 s in term 6, and ready after 46 s. One run. |
+
+A voter now makes no pre-vote for one timeout after it has stored a vote, or it would stand against the replica that it had just elected. The timeout halves every 15 s, so a single slow vote slows failover for up to 90 s.
+
+## A leader that nothing can call
+
+Raft's leader makes every call, so a firewall rule on its inbound ports left it in place, and all clients outside.
+
+| Option | Against |
+|---|---|
+| It steps down when no client has called for a while | An idle group would hold elections for good. |
+| It calls itself | That does not pass the firewall. |
+| A follower that cannot call it refuses its entries | One follower's own fault would take a copy away. |
+| **Followers call it every 2 s, and complain in their answers to beats** | Chosen. It stands aside only if both do, and each can call the other. |
+
+Promise 4 does not rest on any of this: a leader may step down at any time, and no vote or acknowledgement has changed. The call is a handshake on the Raft port and a connection to the admin port, so it needs no disk.
+A ledger leader whose UDP port alone is shut is not noticed this way.

@@ -50,7 +50,8 @@ final class CallBack implements AutoCloseable {
     }
 
     AppendEntriesReplyProto withComplaint(AppendEntriesReplyProto reply, int caller) {
-        UnknownFieldSet.Field yes = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
+        UnknownFieldSet.Field yes =
+                UnknownFieldSet.Field.newBuilder().addVarint(1).build();
         return caller != uncalled
                 ? reply
                 : reply.toBuilder()
@@ -85,7 +86,8 @@ final class CallBack implements AutoCloseable {
             if (!config.entrances().isEmpty()) {
                 InetSocketAddress entrance = config.entrances().get(peer);
                 asClient.connect(
-                        new InetSocketAddress(entrance.getHostString(), entrance.getPort()), ReplicaConnection.TIMEOUT_MS);
+                        new InetSocketAddress(entrance.getHostString(), entrance.getPort()),
+                        ReplicaConnection.TIMEOUT_MS);
             }
             return true;
         } catch (IOException _) {

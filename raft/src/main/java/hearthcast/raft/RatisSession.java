@@ -172,7 +172,8 @@ final class RatisSession {
         }
         if (!info.isCandidate()) {
             stoodNs = System.nanoTime();
-        } else if (System.nanoTime() - stoodNs > MUTE.toNanos() + timeout.maxRpcTimeout().toLong(TimeUnit.NANOSECONDS)) {
+        } else if (System.nanoTime() - stoodNs
+                > MUTE.toNanos() + timeout.maxRpcTimeout().toLong(TimeUnit.NANOSECONDS)) {
             throw new IOException("its vote could not be stored");
         }
         purgeALittle();
@@ -383,7 +384,8 @@ final class RatisSession {
             RequestVoteReplyProto reply = alone(peerCalls, () -> server.requestVote(request));
             DurableFiles.sync(dir.segments());
             onVoted(askedNs);
-            // On a slow disk its own timeout has run out meanwhile, and it would stand against the one that it has just elected.
+            // On a slow disk its own timeout has run out meanwhile, and it would stand against the one that it has just
+            // elected.
             if (reply.getServerReply().getSuccess()) {
                 mayTryAtNs = System.nanoTime() + timeout.minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
             }
@@ -404,7 +406,8 @@ final class RatisSession {
                         == 0) { // A beat acknowledges nothing, and must not wait behind the append that it covers for.
             return callBack.withComplaint(
                     alone(beats, () -> mayEndElection(() -> server.appendEntries(request))),
-                    OtherReplicas.index(RaftPeerId.valueOf(request.getServerRequest().getRequestorId())));
+                    OtherReplicas.index(
+                            RaftPeerId.valueOf(request.getServerRequest().getRequestorId())));
         }
         return alone(peerCalls, () -> {
             AppendEntriesReplyProto reply = mayEndElection(() -> server.appendEntries(request));

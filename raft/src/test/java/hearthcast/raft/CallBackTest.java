@@ -28,7 +28,9 @@ class CallBackTest {
 
             group.wires.refuse(one, uncalled);
             group.wires.refuse(other, uncalled);
-            Await.until(group::toString, () -> group.replica(one).isLeader() || group.replica(other).isLeader());
+            Await.until(
+                    group::toString,
+                    () -> group.replica(one).isLeader() || group.replica(other).isLeader());
             group.commit(5);
 
             group.wires.heal();
