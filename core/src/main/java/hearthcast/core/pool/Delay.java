@@ -8,7 +8,7 @@ import hearthcast.protocol.Times;
  */
 final class Delay {
     /** Less is no queue. On a long path it takes up to twice this, since a repeated packet costs a round trip. */
-    private static final long LEAST_QUEUE_US = 60_000;
+    static final long LEAST_QUEUE_US = 60_000;
 
     /** With exponential jitter each way, one trip in fifty exceeds this many times the mean. */
     private static final int JITTER_TIMES = 3;

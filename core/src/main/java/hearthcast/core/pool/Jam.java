@@ -97,6 +97,11 @@ public final class Jam {
         }
     }
 
+    /** Something has come. A reply that was overdue by less than any queue shows that the way was not blocked after all. */
+    void onHeard(long nowUs) {
+        blockedUs = nowUs - blockedUs < Delay.LEAST_QUEUE_US ? Times.LONG_AGO : blockedUs;
+    }
+
     /** Not even the lowest rung came in time. Behind a long queue replies are too rare to keep a jam going, so one will do. */
     public void onLowestFailed(long nowUs) {
         if (latestQueueUs(nowUs) >= LONG_QUEUE_US) {

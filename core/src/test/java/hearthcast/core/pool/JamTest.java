@@ -49,6 +49,19 @@ class JamTest {
     }
 
     @Test
+    void aShardThatIsLateByAMomentWhileBoxesLeaveIsNoJam() {
+        jam.onBlocked(13_000, nowUs);
+        jam.onHeard(nowUs + 7_000);
+        jam.onSilent(false, nowUs + 2_000_000);
+        assertThat(jam.isOn(nowUs + 2_000_000)).isFalse();
+
+        jam.onBlocked(13_000, nowUs + 3_000_000);
+        jam.onHeard(nowUs + 3_200_000);
+        jam.onSilent(false, nowUs + 4_000_000);
+        assertThat(jam.isOn(nowUs + 4_000_000)).isTrue();
+    }
+
+    @Test
     void aBoxThatAnswersAfterAFreezeIsNoJam() {
         greet(9_000_000, false);
         jam.onLeased(8_000, false, nowUs + 1_500_000);
