@@ -10,6 +10,9 @@ import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.transfer.Transfer;
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Title;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,25 @@ class RecoveryTest {
         play(9, 4_000);
 
         assertThat(viewer.outlook(ELSEWHERE)).isEqualTo(TOP);
+    }
+
+    @Test
+    void wordThatShelvesAreBareLapsesInAHomeThatHasKnownThemFull() {
+        stage.lend(20, 1);
+        stage.runMs(20_000);
+        play(4, 4_000);
+        Title film = stage.catalog.title(0);
+        stage.catalog =
+                Catalog.of(List.of(film, stage.catalog.title(1), new Title(2, "new", film.tracks(), false, 0, 0)));
+        for (int serial = 100; serial < 104; serial++) {
+            new Puppet(stage, serial).list(SegmentKey.of(2, TOP, 0), ask -> ask.flags().fresh(true));
+        }
+        sequence = Shelf.RUN;
+        play(2, 4_000);
+        assertThat(viewer.outlook(ELSEWHERE)).isNotEqualTo(TOP);
+        play(7, 4_000);
+
+        assertThat(viewer.outlook(ELSEWHERE + Shelf.RUN)).isEqualTo(TOP);
     }
 
     @Test
