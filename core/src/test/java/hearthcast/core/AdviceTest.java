@@ -80,6 +80,24 @@ class AdviceTest {
     }
 
     @Test
+    void aPlayerThatCannotReadAheadIsSoonBackOnTopOnceItsBoxesAre() {
+        stage.origin(60_000);
+        int advised = viewer.outlook(SEGMENT);
+        List<Integer> tracks = new ArrayList<>();
+        for (int sequence = 0; sequence < 16; sequence++) {
+            boolean areAway = sequence == 6 || sequence == 7;
+            stage.lost = datagram -> areAway && datagram.to() == Stage.address(50);
+            stage.transport.script = areAway ? _ -> {} : Scripted::flow;
+            viewer.request(SegmentKey.of(0, advised, sequence), 4_000_000, sequence == 0, false, new Ending());
+            tracks.add(advised);
+            advised = viewer.outlook(SEGMENT + sequence + 1);
+            stage.runMs(4_000);
+        }
+        assertThat(tracks.subList(7, 10)).contains(1);
+        assertThat(tracks.subList(12, 16)).as("of %s", tracks).containsOnly(0);
+    }
+
+    @Test
     void aPlayerThatHasChosenIsReadAheadForAndRidesOutAGap() {
         stage.after(60_000_000, () -> stage.transport.script = _ -> {});
         stage.after(70_000_000, () -> stage.transport.script = Scripted::flow);
