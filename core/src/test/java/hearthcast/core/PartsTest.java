@@ -15,9 +15,12 @@ import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.JoinEncoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.transfer.Segment;
+import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +135,50 @@ class PartsTest {
     }
 
     @Test
+    void rootsWhoseHouseholdsTakeTheUplinkAreReplaced() {
+        origin = stage.origin(1_000_000);
+        start(40, 8);
+        publish(1);
+        Set<Long> roots = roots();
+        stage.transport.script =
+                each -> each.flow(roots.contains(each.ticket.box()) ? 150_000 : Stage.UPLINK_BYTES_PER_S);
+        publish(PER_SEGMENT);
+        refusals.clear();
+        publish(2 * PER_SEGMENT);
+        stage.transport.transfers.clear();
+        publish(PER_SEGMENT);
+
+        assertThat(roots()).isNotEmpty().doesNotContainAnyElementsOf(roots);
+        assertAllPlay(TOP);
+    }
+
+    @Test
+    void aDeepRelayThatHasAParentIsNotGivenARootWhenItAsksForMore() {
+        origin = stage.origin(1_000_000);
+        start(40, 8);
+        publish(1);
+        Set<Long> roots = roots();
+        Set<Long> deep = IntStream.rangeClosed(1, 40)
+                .filter(serial -> stage.sent(OrderDecoder.TEMPLATE_ID).stream()
+                        .anyMatch(order -> order.to() == Stage.address(serial)
+                                && order.read(new OrderDecoder()).pressing() > 1))
+                .mapToObj(Stage::id)
+                .collect(Collectors.toSet());
+        stage.transport.script = each -> {
+            if (deep.contains(each.ticket.holder())) {
+                each.finish(Transfer.End.BROKEN);
+            } else {
+                each.flow();
+            }
+        };
+        publish(PER_SEGMENT);
+
+        assertThat(deep).isNotEmpty();
+        assertThat(bids(each -> roots.contains(each.ticket.box()) && deep.contains(each.ticket.holder())))
+                .isZero();
+    }
+
+    @Test
     void everythingStopsOnceNobodyWatches() {
         start(40, 4);
         players.clear();
@@ -171,6 +218,13 @@ class PartsTest {
 
     private static boolean isViewers(Scripted transfer) {
         return transfer.ticket.holder() >= Stage.id(FIRST_VIEWER);
+    }
+
+    private Set<Long> roots() {
+        return stage.transport.transfers.stream()
+                .filter(each -> !isViewers(each) && each.ticket.isCentral())
+                .map(each -> each.ticket.holder())
+                .collect(Collectors.toSet());
     }
 
     private long bids(Predicate<Scripted> which) {

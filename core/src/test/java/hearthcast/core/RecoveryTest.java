@@ -5,13 +5,13 @@ import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
+import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.transfer.Transfer;
-import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.Title;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,8 @@ class RecoveryTest {
         stage.catalog =
                 Catalog.of(List.of(film, stage.catalog.title(1), new Title(2, "new", film.tracks(), false, 0, 0)));
         for (int serial = 100; serial < 104; serial++) {
-            new Puppet(stage, serial).list(SegmentKey.of(2, TOP, 0), ask -> ask.flags().fresh(true));
+            new Puppet(stage, serial)
+                    .list(SegmentKey.of(2, TOP, 0), ask -> ask.flags().fresh(true));
         }
         sequence = Shelf.RUN;
         play(2, 4_000);

@@ -1,6 +1,7 @@
 package hearthcast.core.box;
 
 import hearthcast.core.catalog.Reel;
+import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Outbox;
 import hearthcast.core.ledger.ReceiptStore;
 import hearthcast.core.link.HomeLink;
@@ -262,15 +263,23 @@ public final class BoxAgent implements Source {
         }
 
         @Override
-        public void onUsed(Guest guest, int rung, Rank claimed) {
+        public void onUsed(Guest guest, long segment, Rank claimed) {
+            int rung = guest.reel.rung(segment);
             Copy copy = stock.copies.find(guest.reel);
             if (copy instanceof Relay relay && guest.isForCopy()) {
-                relay.onPulled(rung, claimed, link.nowUs());
+                relay.onPulled(rung, SegmentKey.sequence(segment), claimed, link.nowUs());
             } else if (copy instanceof Relay relay) {
                 relay.onUsed(rung, true, link.nowUs());
             } else if (copy != null && (!guest.isForCopy() || stock.isBare())) {
                 // Where shelves stand behind them, copies that only feed each other are not in use.
                 copy.usedUs = link.nowUs();
+            }
+        }
+
+        @Override
+        public void onSent(Guest guest, int bytes, long tookUs) {
+            if (guest.relaysParts() && stock.copies.find(guest.reel) instanceof Relay relay) {
+                relay.onFed(bytes, tookUs, offer);
             }
         }
 

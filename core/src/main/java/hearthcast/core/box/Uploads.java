@@ -32,7 +32,10 @@ final class Uploads implements Source {
         /** Those of this segment that the box can send. */
         long pieces(Reel reel, long segment);
 
-        void onUsed(Guest guest, int rung, Rank claimed);
+        void onUsed(Guest guest, long segment, Rank claimed);
+
+        /** A lease that held its slot for so long has brought so many bytes, by its holder's word. */
+        void onSent(Guest guest, int bytes, long tookUs);
     }
 
     final SentByIsp sent = new SentByIsp();
@@ -86,7 +89,7 @@ final class Uploads implements Source {
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
         }
-        host.onUsed(guest, rung, ticket.plea().rank());
+        host.onUsed(guest, ticket.segment(), ticket.plea().rank());
         Lease lease = new Lease(guest, ticket, rung, now, cutOff);
         if (!host.isLending() || !makeRoom(lease, now)) {
             return turnAway(HomeCounter.BUSY_REPLIES);
@@ -183,6 +186,7 @@ final class Uploads implements Source {
         final Ticket ticket;
         final int rung;
         final Rank rank;
+        final long begunUs;
         final long dueUs;
         final long expiresUs;
 
@@ -200,6 +204,7 @@ final class Uploads implements Source {
             // Whoever has used up its allowance is not believed about its deadline either.
             dueUs = nowUs
                     + Math.max(ticket.plea().dueUs(), rank == ticket.plea().rank() ? 0 : EARLIER_US);
+            begunUs = nowUs;
             expiresUs = nowUs + link.tuning().maxLeaseUs();
         }
 
@@ -228,6 +233,7 @@ final class Uploads implements Source {
 
         @Override
         protected void onProof(Proof proof) {
+            host.onSent(guest, proof.bytes(), endedUs - begunUs);
             sent.add(guest.grant, Math.min(proof.bytes(), Run.leaseBytes(ticket.mint())));
             if (!Run.isPaid(ticket.mint())) {
                 return;

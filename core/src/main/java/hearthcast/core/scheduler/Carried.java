@@ -38,6 +38,9 @@ final class Carried {
     /** Or one that they answer too slowly. */
     boolean isSlow;
 
+    /** Or a relay of any level that is too slow for its children. */
+    boolean feedsSlowly;
+
     long orderedUs;
 
     /** Those that it was given as its parent and its spare, and how many it was given to as either. */

@@ -194,7 +194,9 @@ final class Crowds {
                                             Chunks.first(stripe) * Reel.STRIPES / Chunks.COUNT % Reel.STRIPES))) {
                 boolean isStalled = reel.isLive() && listed.root() == Reel.STALLED_ROOT;
                 boolean isSlow = reel.isLive() && listed.root() == Reel.SLOW_ROOT;
-                int level = isStalled || isSlow ? 0 : Math.min(listed.root(), Tree.LEVELS) - 1;
+                boolean feedsSlowly = reel.isOfParts() && listed.root() == Reel.SLOW_FEEDER;
+                int level =
+                        isStalled || isSlow ? 0 : feedsSlowly ? Tree.NONE : Math.min(listed.root(), Tree.LEVELS) - 1;
                 Crowd crowd = of(reel, roster.wallOf(box.candidates), nowUs);
                 if (reel.isLive() && carried(box, crowd) == null) {
                     crowd.onInherited(nowUs);
@@ -202,6 +204,7 @@ final class Crowds {
                 Carried copy = carry(box, crowd, stripe, reel.rung(listed.segment()), level, nowUs);
                 copy.isStalled = isStalled;
                 copy.isSlow = isSlow;
+                copy.feedsSlowly = feedsSlowly;
                 box.stalledUs = isStalled ? nowUs : box.stalledUs;
             }
         }
