@@ -19,7 +19,7 @@ A word is one number: a service, a server, whether it failed, and how long ago. 
 |---|---|
 | A box's beat | **Used.** Idle boxes send nothing else, and the shard has checked the address. |
 | An ask | Not used. Its source address can be forged, which would give one liar any number of networks. |
-| The report of played bytes, over TCP | **Used.** Viewers send it anyway. With UDP shut there is no datagram to carry the complaint, so datagrams alone cannot do. A home that has nothing played to report makes a call only when a complaint changes. Viewing figures can be a further field of it. |
+| The report of played bytes, over TCP, or since [by datagram](polls-by-datagram.md) with a cookie | **Used.** Viewers send it anyway. With UDP shut there is no datagram to carry the complaint, so datagrams alone cannot do. A home that has nothing played to report makes a call only when a complaint changes. Viewing figures can be a further field of it. |
 | The poll by which a home that cannot enrol looks for control | **Used,** with the token's hash, since that home has no key |
 | `status` tries each port itself | Not built. It runs inside the operator's network, where the ports are open. |
 

@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a server's directory, as homes get it. No answer's size or cost grows with the catalogue. Immutable. */
+/** One version of a server's directory, as homes get it. No answer's size or cost grows with the catalogue. Thread-safe. */
 public final class ExcerptSource {
     /** A poll brings this much of what has changed, unasked: enough for a new edition and the one that it replaces. */
     private static final int NEWS_BYTES = 1_300;
@@ -24,6 +25,12 @@ public final class ExcerptSource {
     /** Past this, the places that were asked for stay folded, and the home asks again. It takes 5 s of the least share of the cap. */
     private static final int ASKED_BYTES = 16 << 10;
 
+    /** Most polls ask for nothing, and come from the few versions of the last five minutes. */
+    private static final int MOST_PLAIN_ANSWERS = 1_024;
+
+    private record Plain(long after, int mostBytes) {}
+
+    private final Map<Plain, byte[]> plainAnswers = new ConcurrentHashMap<>();
     private final Listing listing;
     private final WholeTree titles;
 
@@ -57,6 +64,15 @@ public final class ExcerptSource {
 
     /** The same with only as much news as leaves it within this size. What was asked for may still take more. */
     public byte[] answer(ExcerptQuery query, long after, int mostBytes) {
+        if (!query.equals(ExcerptQuery.NOTHING)) {
+            return within(query, after, mostBytes);
+        } else if (plainAnswers.size() > MOST_PLAIN_ANSWERS) {
+            plainAnswers.clear();
+        }
+        return plainAnswers.computeIfAbsent(new Plain(after, mostBytes), _ -> within(query, after, mostBytes));
+    }
+
+    private byte[] within(ExcerptQuery query, long after, int mostBytes) {
         byte[] asked = answer(query, Set.of());
         Set<TitleTree> news =
                 after == 0 ? Set.of() : changedAfter(after, Math.min(NEWS_BYTES, mostBytes - asked.length));

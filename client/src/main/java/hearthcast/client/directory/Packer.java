@@ -1,6 +1,6 @@
 package hearthcast.client.directory;
 
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 
 /** Writes what {@link Unpacker} reads. Every home fetches these bytes, and JSON would be three times as many. */
 final class Packer {
@@ -9,14 +9,16 @@ final class Packer {
 
     static final int DIGIT_BITS = 7;
 
-    private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+    private byte[] out = new byte[256];
+    private int size;
 
     Packer number(long number) {
+        makeRoom(Math.ceilDiv(Long.SIZE, DIGIT_BITS));
         long rest = number;
         for (; rest >>> DIGIT_BITS != 0; rest >>>= DIGIT_BITS) {
-            out.write((int) rest | MORE);
+            out[size++] = (byte) (rest | MORE);
         }
-        out.write((int) rest);
+        out[size++] = (byte) rest;
         return this;
     }
 
@@ -31,7 +33,9 @@ final class Packer {
     }
 
     Packer raw(byte[] bytes) {
-        out.writeBytes(bytes);
+        makeRoom(bytes.length);
+        System.arraycopy(bytes, 0, out, size, bytes.length);
+        size += bytes.length;
         return this;
     }
 
@@ -40,10 +44,16 @@ final class Packer {
     }
 
     int size() {
-        return out.size();
+        return size;
     }
 
     byte[] toBytes() {
-        return out.toByteArray();
+        return Arrays.copyOf(out, size);
+    }
+
+    private void makeRoom(int bytes) {
+        if (size + bytes > out.length) {
+            out = Arrays.copyOf(out, 2 * (size + bytes));
+        }
     }
 }

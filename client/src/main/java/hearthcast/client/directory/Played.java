@@ -54,6 +54,7 @@ public final class Played {
     public static final String ROUTE = "/played";
     public static final int MAX_REPORT_BYTES = 1_024;
     private static final int EDITIONS_PER_REPORT = 16;
+    private static final String NO_REPORT = "this is no report from an enrolled home";
 
     /** A look-up of a title waits behind a report. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -61,7 +62,7 @@ public final class Played {
     /** More than a home plays between two polls. A longer backlog takes several reports. */
     private static final long MOST_PER_REPORT = 1L << 32;
 
-    /** The first four are bytes. */
+    /** The first four are bytes. The order is part of the wire format. */
     public enum Count {
         PEER,
         CENTRAL,
@@ -350,13 +351,10 @@ public final class Played {
     }
 
     private byte[] send(AdminClient client, URI scheduler, Credentials me, Report report) throws IOException {
-        byte[] body = Json.MAPPER.writeValueAsBytes(report);
-        String target = path(me, body);
-        return courier.carry(
-                scheduler,
-                new Inquirer.Call(target, body),
-                false,
-                () -> client.withTimeout(TIMEOUT).send(scheduler.resolve(target), "POST", body, MAX_REPORT_BYTES));
+        return courier.carry(scheduler, new Inquirer.Call(ROUTE, ReportCodec.pack(report)), false, () -> {
+            byte[] body = Json.MAPPER.writeValueAsBytes(report);
+            return client.withTimeout(TIMEOUT).send(scheduler.resolve(path(me, body)), "POST", body, MAX_REPORT_BYTES);
+        });
     }
 
     private void addReported(Report report) {
@@ -374,15 +372,20 @@ public final class Played {
         return ROUTE + "?seal=" + seal(new Mac().use(me.key()), report);
     }
 
-    /** Adds what a home reports, if it is enrolled and not revoked. Returns false for one that it has had before. */
-    public boolean collect(Report report, byte[] body, long seal, Keyring keyring) {
+    /** For one that has come by HTTP. */
+    public static void checkSeal(Report report, byte[] body, long seal, Keyring keyring) {
         Mac mac = new Mac();
-        if (!mac.useHomeKey(keyring, report.epoch, report.home)
-                || seal(mac, body) != seal
-                || keyring.isRevoked(report.home)
+        if (!mac.useHomeKey(keyring, report.epoch, report.home) || seal(mac, body) != seal) {
+            throw new BadInput(NO_REPORT);
+        }
+    }
+
+    /** Adds what a home has sealed, unless it is revoked. Returns false for a report that it has had before. */
+    public boolean collect(Report report, Keyring keyring) {
+        if (keyring.isRevoked(report.home)
                 || Stream.concat(report.counts.values().stream(), report.unconfirmed.values().stream())
                         .anyMatch(n -> n == null || n < 0 || n > MOST_PER_REPORT)) {
-            throw new BadInput("this is no report from an enrolled home");
+            throw new BadInput(NO_REPORT);
         }
         if (report.number <= 0) {
             throw new BadInput("this home runs a release before 0.6.0; upgrade it");

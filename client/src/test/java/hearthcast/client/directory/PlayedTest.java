@@ -27,6 +27,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -171,6 +172,26 @@ class PlayedTest {
         assertThat(report.viewing().getFirst().titles()).hasSize(ViewSample.MOST_TITLES);
     }
 
+    @Test
+    void aDatagramCarriesAllThatJsonDoes() throws IOException {
+        List<Stint> stints = List.of(new Stint(new int[] {7, 60_000, 0, 15}), Stint.ofTitle(0));
+        var report = new Played.Report(
+                9,
+                3,
+                1L << 51,
+                1_200L,
+                new EnumMap<>(Map.of(Played.Count.PEER, 1L << 32, Played.Count.CACHE, 0L)),
+                List.of(5, 70_000),
+                List.of(new Played.Tally("scheduler-\u00e9", 1.8e9 + 0.125, Map.of(Played.Count.CENTRAL, 4L), 2, -77)),
+                Map.of(Played.Count.HANDOVERS, 6L),
+                true,
+                List.of(-1L, 8L),
+                List.of(new ViewSample("0.7.0", 300_000, stints, stints.reversed())));
+
+        assertThat(Json.MAPPER.writeValueAsString(ReportCodec.unpack(ReportCodec.pack(report), 9, 3)))
+                .isEqualTo(Json.MAPPER.writeValueAsString(report));
+    }
+
     private static double unconfirmedFromPeers(Played counted) {
         Metrics metrics = new Metrics();
         counted.reportUnconfirmedTo(metrics);
@@ -195,7 +216,9 @@ class PlayedTest {
 
     private static void collect(Played counted, byte[] body) {
         long seal = Played.seal(new Mac().use(KEYS.credentials(1).key()), body);
-        counted.collect(Json.MAPPER.readValue(body, Played.Report.class), body, seal, KEYS);
+        Played.Report report = Json.MAPPER.readValue(body, Played.Report.class);
+        Played.checkSeal(report, body, seal, KEYS);
+        counted.collect(report, KEYS);
     }
 
     private static AdminClient client() throws Exception {

@@ -25,7 +25,6 @@ import hearthcast.daemon.admin.Access;
 import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminRequest;
 import hearthcast.daemon.admin.AdminServer;
-import hearthcast.daemon.admin.Handler;
 import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -136,7 +135,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     private final Voices voices = new Voices(new SecureRandom().nextLong(), () -> Loop.nowUs() / 1_000);
     private final BusyTitles playedFromCaches = new BusyTitles();
     private final @Nullable Listener homes;
-    private volatile @Nullable Handler reports;
+    private volatile InquiryDesk.@Nullable Reports reports;
     private final Set<Integer> answeringControls = ConcurrentHashMap.newKeySet();
     private final CountDownLatch ready = new CountDownLatch(1);
     private final CountDownLatch checked = new CountDownLatch(1);
@@ -460,24 +459,26 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         played.reportUnconfirmedTo(admin.metrics());
         ViewingDesk viewing = ViewingDesk.serve(admin, this::listing, this::isps, () -> Loop.nowUs() / 1_000);
         PlayedDesk desk = new PlayedDesk(me.name(), admin.startedS(), played, admin.metrics(), Loop.nowUs());
-        Handler handler = request -> {
-            Played.Report report = request.json(Played.Report.class);
-            boolean isNew = played.collect(report, request.body(), request.number("seal"), get());
+        InquiryDesk.Reports hearing = (report, address) -> {
+            boolean isNew = played.collect(report, get());
             for (int id : report.editions()) {
                 if (id >= 0 && listing().isReplaced(id)) {
                     playedFromCaches.touch(id);
                 }
             }
             if (isNew && report.ageMs() == 0) {
-                long address = Addresses.ofSender(request.caller());
                 voices.hear(report.home(), address, report.words());
                 report.viewing().stream().limit(1).forEach(sample -> viewing.hear(report.home(), address, sample));
             }
-            Played.Tally tally = desk.exchange(report.tallies(), get(), Loop.nowUs());
-            return tally == null || supply.isBusy() ? AdminReply.empty() : AdminReply.json(tally);
+            return desk.exchange(report.tallies(), get(), Loop.nowUs());
         };
-        supply.serveReports(listener, Played.ROUTE, Played.MAX_REPORT_BYTES, handler);
-        reports = handler;
+        supply.serveReports(listener, Played.ROUTE, Played.MAX_REPORT_BYTES, request -> {
+            Played.Report report = request.json(Played.Report.class);
+            Played.checkSeal(report, request.body(), request.number("seal"), get());
+            Played.Tally tally = hearing.hear(report, Addresses.ofSender(request.caller()));
+            return tally == null || supply.isBusy() ? AdminReply.empty() : AdminReply.json(tally);
+        });
+        reports = hearing;
     }
 
     private void hearUnenrolled(AdminRequest poll) {

@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.Played;
+import hearthcast.client.directory.ReportCodec;
+import hearthcast.common.io.Json;
 import hearthcast.daemon.admin.AdminRequest;
-import hearthcast.daemon.admin.Handler;
 import hearthcast.protocol.Batch;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.Node;
@@ -43,12 +44,19 @@ public final class InquiryDesk<N extends Node> implements Node {
     private static final int BARE_BYTES =
             Outbound.OVERHEAD_BYTES + TidingsEncoder.BLOCK_LENGTH + TidingsEncoder.bodyHeaderLength();
     private static final byte[] NOTHING = {};
+    private static final String POLL = ExcerptReply.POLL + "?";
+
+    /** Takes a report that its home has sealed, by either carrier. */
+    interface Reports {
+        /** The home has shown that it gets answers at this address. Returns the tally for it to carry, if any. */
+        Played.@Nullable Tally hear(Played.Report report, long address);
+    }
 
     private final Env env;
     private final Supplier<Keyring> keys;
     private final DirectorySupply supply;
     private final Outlet outlet;
-    private final Handler reports;
+    private final Reports reports;
     private final N next;
     private final Inbound inbound = new Inbound();
     private final Outbound outbound = new Outbound();
@@ -59,7 +67,7 @@ public final class InquiryDesk<N extends Node> implements Node {
     private long repliesByHttp;
     private long httpTriedUs = Times.LONG_AGO;
 
-    InquiryDesk(Env env, Supplier<Keyring> keys, DirectorySupply supply, Handler reports, N next) {
+    InquiryDesk(Env env, Supplier<Keyring> keys, DirectorySupply supply, Reports reports, N next) {
         this.env = env;
         this.keys = keys;
         this.supply = supply;
@@ -111,7 +119,7 @@ public final class InquiryDesk<N extends Node> implements Node {
         byte[] body;
         try {
             body = answer(mostBytes - BARE_BYTES, from, period);
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             // An enrolled home can seal any nonsense, which must not stop the shard. By HTTP it is told what is wrong.
             body = null;
         }
@@ -125,27 +133,20 @@ public final class InquiryDesk<N extends Node> implements Node {
         outbound.sendPadded(env, from, tidings, inbound.home(), inbound.epoch(), homeMac, leastBytes);
     }
 
-    private byte @Nullable [] answer(int mostBytes, long from, long period) throws IOException, InterruptedException {
+    private byte @Nullable [] answer(int mostBytes, long from, long period) throws IOException {
         byte[] text = new byte[inquiry.targetLength()];
         inquiry.getTarget(text, 0, text.length);
         byte[] body = new byte[inquiry.bodyLength()];
         inquiry.getBody(body, 0, body.length);
         String target = new String(text, US_ASCII);
-        int queryAt = target.indexOf('?');
-        AdminRequest request = new AdminRequest(target.substring(queryAt + 1), body, Addresses.toSocket(from));
         boolean isTrial = inquiry.isTrial() != 0;
-        return switch (target.substring(0, Math.max(0, queryAt))) {
-            case ExcerptReply.POLL ->
-                isHttpUntried()
-                        ? null
-                        : supply.excerptWithin(
-                                request, mostBytes, bytes -> outlet.payNow(isTrial ? mostBytes : bytes, false));
-            case Played.ROUTE ->
-                !isTrial && body.length <= Played.MAX_REPORT_BYTES && isAt(from, period)
-                        ? report(request, mostBytes)
-                        : null;
-            default -> null;
-        };
+        if (target.equals(Played.ROUTE)) {
+            return !isTrial && isAt(from, period) ? report(body, from, mostBytes) : null;
+        } else if (!target.startsWith(POLL) || isHttpUntried()) {
+            return null;
+        }
+        AdminRequest request = new AdminRequest(target.substring(POLL.length()), body, Addresses.toSocket(from));
+        return supply.excerptWithin(request, mostBytes, bytes -> outlet.payNow(isTrial ? mostBytes : bytes, false));
     }
 
     private boolean isHttpUntried() {
@@ -156,8 +157,9 @@ public final class InquiryDesk<N extends Node> implements Node {
     }
 
     /** Its answer may be left out. */
-    private byte[] report(AdminRequest request, int mostBytes) throws IOException, InterruptedException {
-        byte[] tally = Outlet.bytesOf(reports.handle(request));
+    private byte[] report(byte[] body, long from, int mostBytes) throws IOException {
+        Played.Tally told = reports.hear(ReportCodec.unpack(body, inbound.home(), inbound.epoch()), from);
+        byte[] tally = told == null ? NOTHING : Json.MAPPER.writeValueAsBytes(told);
         return tally.length > 0 && tally.length <= mostBytes && outlet.payNow(tally.length, false) ? tally : NOTHING;
     }
 

@@ -204,7 +204,7 @@ final class Outlet {
         return pace(Lane.REFUSAL, () -> AdminReply.error(503, String.valueOf(why.getMessage())));
     }
 
-    static byte[] bytesOf(AdminReply reply) throws IOException {
+    private static byte[] bytesOf(AdminReply reply) throws IOException {
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         reply.body().writeTo(whole);
         return whole.toByteArray();

@@ -1,8 +1,9 @@
 package hearthcast.server.viewing;
 
-import hearthcast.client.viewing.Stint;
+import hearthcast.client.directory.ReportCodec;
 import hearthcast.client.viewing.ViewSample;
-import hearthcast.common.io.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,10 +18,14 @@ final class Diaries {
 
     private static final long KEPT_MS = 2 * ViewSample.LONGEST_INTERVAL_MS;
 
-    /** @param minutes in JSON, which takes half the memory of the objects */
+    /** @param minutes packed, which takes a fraction of the memory of the objects */
     private record Kept(long home, long atMs, String isp, String release, float trouble, byte[] minutes) {
         Diary read(long nowMs) {
-            return new Diary(home, nowMs - atMs, isp, release, List.of(Json.MAPPER.readValue(minutes, Stint[].class)));
+            try {
+                return new Diary(home, nowMs - atMs, isp, release, ReportCodec.unpackStints(minutes));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
@@ -34,7 +39,7 @@ final class Diaries {
                 diary.isp(),
                 diary.release(),
                 (float) diary.trouble(),
-                Json.MAPPER.writeValueAsBytes(diary.minutes()));
+                ReportCodec.packStints(diary.minutes()));
         synchronized (this) {
             Kept before = byHome.putLast(kept.home, kept);
             while (byHome.size() > MOST_HOMES || nowMs - byHome.firstEntry().getValue().atMs > KEPT_MS) {

@@ -2,7 +2,6 @@ package hearthcast.server.directory;
 
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.title;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.admin.ServerStatus;
@@ -12,7 +11,10 @@ import hearthcast.client.directory.HomeDirectory;
 import hearthcast.client.directory.Inquirer;
 import hearthcast.client.directory.Inquirer.Call;
 import hearthcast.client.directory.Played;
-import hearthcast.common.io.Json;
+import hearthcast.client.directory.ReportCodec;
+import hearthcast.client.viewing.Stint;
+import hearthcast.client.viewing.ViewSample;
+import hearthcast.client.viewing.ViewTally;
 import hearthcast.core.catalog.Region;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Env;
@@ -116,6 +118,7 @@ class InquiryDeskTest {
     void whatIsPlayedCountsOnceWhicheverDatagramsAreLost() throws Exception {
         // The first try, the first answer, and then both answers, so that the same report goes by HTTP too.
         double before = count(Played.BYTES, "peer");
+        double doubted = count(Played.BYTES + Played.UNCONFIRMED);
         AtomicInteger reports = new AtomicInteger();
         AtomicInteger taken = new AtomicInteger();
         IntPredicate isReport = bytes -> bytes < Outbound.MAX_BYTES;
@@ -134,7 +137,7 @@ class InquiryDeskTest {
 
             assertThat(count(Played.BYTES, "peer") - before)
                     .isEqualTo((double) home.played().counts().get(Played.Count.PEER));
-            assertThat(count(Played.BYTES + Played.UNCONFIRMED)).isZero();
+            assertThat(count(Played.BYTES + Played.UNCONFIRMED)).isEqualTo(doubted);
         }
     }
 
@@ -142,17 +145,16 @@ class InquiryDeskTest {
     void aReportIsTakenOnlyFromANetworkWhereItsHomeHasLatelyHadAnAnswer() throws Exception {
         eventually("a poll is answered", () -> isAnswered(POLL, 0, HERE));
         long cookie = last().cookie();
-        byte[] body = Json.MAPPER.writeValueAsBytes(
-                Map.of("home", me.id(), "epoch", 0, "number", 1, "counts", Map.of("CACHE", 7), "editions", List.of()));
-        Call report = new Call(Played.path(me, body), body);
+        Call report = report(Map.of(Played.Count.CACHE, 7L));
+        double before = count(Played.BYTES, "cache");
 
         assertDeclined(report, cookie, ELSEWHERE);
         assertDeclined(report, cookie + 1, HERE);
-        assertThat(count(Played.BYTES, "cache")).isZero();
+        assertThat(count(Played.BYTES, "cache")).isEqualTo(before);
         for (int repeat = 0; repeat < 2; repeat++) {
             eventually("it is taken", () -> isAnswered(report, cookie, HERE + 1));
         }
-        assertThat(count(Played.BYTES, "cache")).isEqualTo(7);
+        assertThat(count(Played.BYTES, "cache")).isEqualTo(before + 7);
         nowUs += 2 * InquiryDesk.COOKIE_PERIOD_US;
         assertDeclined(report, cookie, HERE);
     }
@@ -190,16 +192,13 @@ class InquiryDeskTest {
     @Test
     void sealedNonsenseStopsNothingAndAllAnswersCountUnderTheCap() throws Exception {
         Random random = new Random(1);
-        byte[] body = "{\"home\":%d,\"number\":1,\"epoch\":0,\"counts\":null}"
-                .formatted(me.id())
-                .getBytes(UTF_8);
         eventually("a poll is answered", () -> isAnswered(POLL, 0, HERE));
         long cookie = last().cookie();
         answers.clear();
         double before = count("directory_egress_bytes");
         long beganNs = System.nanoTime();
         for (int round = 0; round < 5_000; round++) {
-            Call call = round % 2 == 0 ? POLL : new Call(Played.path(me, body), body);
+            Call call = round % 2 == 0 ? POLL : report(Map.of());
             UnsafeBuffer datagram = new UnsafeBuffer(call.sealed(me, round, cookie, round % 8 == 0));
             int sealed = datagram.getShort(Long.BYTES + 1);
             datagram.putByte(random.nextInt(Long.BYTES + 3, sealed), (byte) random.nextInt());
@@ -233,6 +232,15 @@ class InquiryDeskTest {
         home.inquireThrough(inquirer[0]);
         home.reportAs(me);
         return home;
+    }
+
+    private Call report(Map<Played.Count, Long> counts) {
+        List<Stint> stints = List.of(Stint.ofTitle(1).plus(1, ViewTally.WATCHED_MS, 4_000));
+        List<ViewSample> viewing = List.of(new ViewSample("0.7.0", 4_000, stints, stints));
+        return new Call(
+                Played.ROUTE,
+                ReportCodec.pack(new Played.Report(
+                        me.id(), 0, 1L, 0L, counts, List.of(1), List.of(), Map.of(), false, List.of(1L), viewing)));
     }
 
     private void assertDeclined(Call call, long cookie, long from) throws Exception {

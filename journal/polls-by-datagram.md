@@ -1,0 +1,30 @@
+# Polls by datagram
+
+**Problem.** A poll by HTTP cost a scheduler about 250 µs and 36 system calls, on a new connection each time, since a home of a large fleet polls every five minutes. With reports and look-ups that was half of its CPU.
+
+## One exchange or two
+
+| Option | Verdict |
+|---|---|
+| The report rides on the poll, as in the trial | Not built. A report whose datagram is unanswered may have been counted, so it can never be sent elsewhere. Every home of a dead scheduler would lose five minutes of bytes to "unconfirmed". |
+| **The poll, and then the report** | A report goes only to a scheduler that has just answered, as before. The poll's answer also brings the cookie. It costs two more datagrams for each viewer's poll, 0.03 a request. |
+| A version number on beats | Ends no polls while the catalogue changes between them, and viewers do not beat. |
+
+## What HTTP had given for nothing
+
+| It gave | Now |
+|---|---|
+| A proven address. Words and viewing are weighed by network, so one liar with forged addresses would have had any number of votes. | A cookie over the home, its network and the half minute |
+| Proof that the TCP port is open, which new homes need. Homes that poll by datagram would never have noticed it shut, and `status` would have passed. | A scheduler whose port has been idle for 15 s declines polls. That costs one by HTTP when the port works, and sends every home to it when it does not. |
+| A home that left a scheduler which failed it. With short answers arriving and long ones not, it would have stayed, and behind, for good. | After any failure of HTTP, the next call there is by HTTP |
+| Lanes under a small cap | A datagram is answered only if nobody waits and there is room at once. Otherwise the home comes by HTTP, and waits in its lane. |
+| A thread on which nonsense could throw | The shard's thread catches everything from these handlers, and declines |
+
+For the TCP port I also weighed having one poll in 64 go by HTTP. Those who failed would keep complaining while the others said nothing, so a few bad routes would have passed for a fifth of the homes.
+What is left: a port that is shut to some networks only is noticed by those of their homes that need something long, and no longer by all.
+
+A way that drops large packets passes a quiet poll and loses a look-up. Had any answer counted as a cure, every look-up would have waited 300 ms. So only a routine poll whose answer is padded to full size does.
+
+## What it gained
+
+In a profile at 30,000 requests a second on busy cores, the calls took 1.0 µs a request. Over half of that was JSON and walking the tree of titles, so reports are packed, and plain answers are kept.
