@@ -1,6 +1,7 @@
 package hearthcast.box;
 
 import hearthcast.BadInput;
+import hearthcast.common.io.Hours;
 import hearthcast.core.box.Offer;
 
 /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
+import hearthcast.common.io.Hours;
 import hearthcast.common.io.SmallFile;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.box.cli.BoxCommand;
 import hearthcast.box.receipts.FileReceiptStore;
 import hearthcast.client.enrolment.DeviceToken;
+import hearthcast.common.io.Hours;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Balance;

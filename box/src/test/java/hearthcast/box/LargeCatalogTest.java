@@ -8,6 +8,7 @@ import hearthcast.client.Fetched;
 import hearthcast.client.RefusedException;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.ViewerClient;
+import hearthcast.common.io.Hours;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.Fetched;
 import hearthcast.client.ViewerClient;
+import hearthcast.common.io.Hours;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;

@@ -19,6 +19,7 @@ import hearthcast.client.directory.BusyTitles;
 import hearthcast.client.directory.Played;
 import hearthcast.client.example.SaveTrack;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Hours;
 import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.SegmentKey;

@@ -6,6 +6,7 @@ import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Directory;
+import hearthcast.core.catalog.FillLimits;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -157,6 +158,7 @@ final class Stage implements Directory {
     Topology topology;
     IspTable isps = IspTable.NONE;
     Set<Long> suspended = Set.of();
+    FillLimits fillLimits = FillLimits.NONE;
 
     private final Map<Long, Host> hosts = new HashMap<>();
     private final Map<Long, Source> sources = new HashMap<>();
@@ -223,6 +225,11 @@ final class Stage implements Directory {
     @Override
     public IspTable isps() {
         return isps;
+    }
+
+    @Override
+    public FillLimits fillLimits() {
+        return fillLimits;
     }
 
     @Override

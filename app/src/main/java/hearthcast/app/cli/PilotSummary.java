@@ -3,10 +3,13 @@ package hearthcast.app.cli;
 import static hearthcast.client.admin.ServerStatus.sum;
 
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.directory.FillHours;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.ServerSettings;
+import hearthcast.common.io.Mbps;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +34,26 @@ final class PilotSummary {
                         leftOutPpm > 0 && with < listing.titles().size()
                                 ? ", and the others play from Hearthcast in every home"
                                 : "");
+    }
+
+    static String filling(ServerSettings settings) {
+        FillHours hours = settings.fillHours().isEmpty() ? null : FillHours.parse(settings.fillHours());
+        String when = hours == null ? "at any hour" : "in the hours " + hours.text();
+        double dayS = (double) (hours == null ? Duration.ofDays(1) : hours.length()).toSeconds();
+        return settings.fillBytesPerS()
+                .map(bytesPerS -> bytesPerS == 0
+                        ? "only for viewers and --preheat"
+                        : "%s, at %s Mbps, or %,.1f GB a day".formatted(when, Mbps.format(bytesPerS), (double) bytesPerS * dayS / 1e9))
+                .orElse(when + ", as the cap allows");
+    }
+
+    /** What homes have played, but for the fallback's part, less all that origins have sent. */
+    static double netBytes(Collection<ServerStatus> servers) {
+        return servedBytes(servers) - sum(servers, "origin_egress_bytes");
+    }
+
+    private static double servedBytes(Collection<ServerStatus> servers) {
+        return sum(servers, Played.BYTES) - sum(servers, Played.BYTES, "fallback");
     }
 
     /** Nothing while no scheduler answers. */
@@ -61,6 +84,12 @@ final class PilotSummary {
         }
         lines.add("  Filling caches is not play. With that, origins have sent %,.1f MB since they started."
                 .formatted(sum(servers, "origin_egress_bytes") / 1e6));
+        lines.add("  Saved, net of filling: %,.1f MB%s. A server that has restarted counts only from then."
+                .formatted(
+                        netBytes(servers) / 1e6,
+                        netBytes(servers) > 0
+                                ? ", or %.1f%% of what was played".formatted(100 * netBytes(servers) / servedBytes(servers))
+                                : ", so it has not paid yet; see `set --fill-mbps`"));
         lines.add("  The directory has taken %,.1f MB more.".formatted(sum(servers, "directory_egress_bytes") / 1e6));
         return lines;
     }

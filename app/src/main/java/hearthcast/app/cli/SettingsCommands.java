@@ -11,11 +11,13 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CapSplit;
+import hearthcast.client.directory.FillHours;
 import hearthcast.client.directory.Listing;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.cap.Tenure;
+import hearthcast.core.catalog.FillLimits;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.cli.Options;
 import hearthcast.origin.host.OnlyCopies;
@@ -258,9 +260,10 @@ public final class SettingsCommands {
     @Command(
             name = "set",
             sortOptions = false,
-            description = "Changes the cap, uploads from boxes, a fallback or the share of homes, while running.")
+            description = "Changes the cap, uploads from boxes, filling, a fallback or the share of homes, while running.")
     public static final class Set extends OfCap {
         private static final String OFF = "off";
+        private static final String ANY = "any";
         private static final String EACH_TITLE = DefaultFallback.EACH_TITLE;
 
         @Option(
@@ -273,6 +276,25 @@ public final class SettingsCommands {
         @Option(names = "--peer-upload", paramLabel = "on|off", description = "While off, only origins serve viewers.")
         @Nullable
         Switch peerUpload;
+
+        /**
+         * Both keep down what origins send for titles that nobody may play. Off, since viewers then take more of a new title from the
+         * origins at the peak. Turn them on where egress is paid for, or a large library is published. See journal/filling.md.
+         */
+        @Option(
+                names = "--fill-hours",
+                paramLabel = "HH:MM-HH:MM [ZONE]|" + ANY,
+                description = "When origins may fill caches, in UTC or such a zone as Europe/Berlin. Viewers' copies and"
+                        + " --preheat pass this and the budget.")
+        @Nullable
+        String fillHours;
+
+        @Option(
+                names = "--fill-mbps",
+                paramLabel = "MBPS|" + ANY,
+                description = "What origins may send for that in those hours, on average.")
+        @Nullable
+        String fillMbps;
 
         /**
          * Keeps a title playing while no scheduler answers: the first picture came in 0.3 to 1.5 s, against 10 to 37 s
@@ -315,7 +337,18 @@ public final class SettingsCommands {
             }
             Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
             Options.requireWithin("--share-percent", sharePercent, 0, 100);
+            String hours = fillHours == null ? null : fillHours.equals(ANY) ? "" : FillHours.parse(fillHours).text();
+            Long budget = fillMbps == null ? null : budget(fillMbps);
             StringJoiner changes = new StringJoiner(" ");
+            if (hours != null) {
+                control.setFillHours(hours);
+            }
+            if (budget != null) {
+                control.setFillBudget(budget);
+            }
+            if (hours != null || budget != null) {
+                changes.add("Origins fill caches " + PilotSummary.filling(control.listing().settings()) + ".");
+            }
             if (fallback != null) {
                 changes.add(setFallback(cluster, control, fallback));
             }
@@ -341,7 +374,7 @@ public final class SettingsCommands {
                 return settle(control, changes.add(capIs(bytesPerS)).toString());
             }
             if (changes.length() == 0) {
-                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent, or --shared-token");
+                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent, or --shared-token, --fill-hours or --fill-mbps");
             }
             return spreadSettled(control, control.newestChange(), changes.toString());
         }
@@ -351,6 +384,18 @@ public final class SettingsCommands {
             return fallback != null || sharePercent != null
                     ? spreadToPlayers(control, version, change)
                     : spread(control, version, change);
+        }
+
+        private static long budget(String given) {
+            if (given.equals(ANY)) {
+                return FillLimits.UNLIMITED;
+            }
+            try {
+                Options.requireWithin("--fill-mbps", new BigDecimal(given), 0, Mbps.MAX);
+                return Mbps.toBytesPerS(new BigDecimal(given));
+            } catch (NumberFormatException e) {
+                throw new BadInput("--fill-mbps takes a number or " + ANY + ", not '" + given + "'", e);
+            }
         }
 
         private String setFallback(ClusterDir cluster, ControlClient control, String url) throws IOException {

@@ -172,6 +172,7 @@ public final class StatusCommand extends OperatorCommand {
         if (!settings.tokenKey().isEmpty()) {
             show("Enrolment    devices' own tokens" + (settings.tokensOnly() ? " only" : ", and the shared one"));
         }
+        show("Filling      " + PilotSummary.filling(settings));
         show("Pilot        " + PilotSummary.share(listing));
         show("Keys         epoch %d, %d accepted; %d boxes revoked"
                 .formatted(

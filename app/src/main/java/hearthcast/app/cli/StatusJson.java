@@ -22,7 +22,9 @@ final class StatusJson {
     void addSettings(Listing listing) {
         root.put("titles", listing.titles().size())
                 .put("cap_bytes_per_second", listing.settings().cap().bytesPerS())
-                .put("peer_upload", listing.settings().peerUpload());
+                .put("peer_upload", listing.settings().peerUpload())
+                .put("fill_hours", listing.settings().fillHours())
+                .put("fill_bytes_per_second", listing.settings().fillBytesPerS().orElse(null));
     }
 
     void addProblem(String sentence) {
@@ -47,6 +49,7 @@ final class StatusJson {
     }
 
     void addPlayed(Collection<ServerStatus> all) {
+        root.put("saved_bytes", (long) PilotSummary.netBytes(all));
         ObjectNode played = root.putObject("played_bytes");
         for (String source : List.of("peer", "central", "fallback", "cache")) {
             played.put(source, (long) ServerStatus.sum(all, Played.BYTES, source));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.box.BoxProcess;
 import hearthcast.box.BoxSettings;
-import hearthcast.box.Hours;
 import hearthcast.box.Household;
 import hearthcast.client.ViewerClient;
 import hearthcast.client.admin.AdminClient;
@@ -13,6 +12,7 @@ import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.common.io.Hours;
 import hearthcast.common.process.Child;
 import hearthcast.common.process.Children;
 import hearthcast.common.process.Resources;

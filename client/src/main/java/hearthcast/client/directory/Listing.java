@@ -4,6 +4,7 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.ServerLayout;
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.FillLimits;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
@@ -25,6 +26,7 @@ public final class Listing implements SignedDirectory {
     private final SettingsParts settings;
     private final Topology topology;
     private final Set<Long> suspended;
+    private final FillLimits fillLimits;
 
     /** Only where it was signed. */
     private final @Nullable WholeTree tree;
@@ -41,6 +43,7 @@ public final class Listing implements SignedDirectory {
         this.pages = pages;
         this.tree = tree;
         this.settings = settings;
+        fillLimits = settings.value().fillLimits();
         topology = previous != null && previous.head.topology().equals(head.topology())
                 ? previous.topology
                 : head.topology().topology();
@@ -231,6 +234,11 @@ public final class Listing implements SignedDirectory {
     @Override
     public Set<Long> suspended() {
         return suspended;
+    }
+
+    @Override
+    public FillLimits fillLimits() {
+        return fillLimits;
     }
 
     public Keyring keyring() {

@@ -11,6 +11,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.common.io.Mbps;
 import hearthcast.core.cap.CapTable;
 import hearthcast.core.cap.Tenure;
+import hearthcast.core.catalog.FillLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
  * @param isps the hashes of the pieces of the table of ISPs, in their order
  * @param tokenKey the public key of devices' tokens, or empty
  * @param tokensOnly whether the join file's shared token is refused
+ * @param fillHours {@link FillHours}, or empty for all day
  */
 public record ServerSettings(
         ClusterSpec spec,
@@ -68,7 +70,13 @@ public record ServerSettings(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         String tokenKey,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tokensOnly) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tokensOnly,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String fillHours,
+
+        @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Optional<Long> fillBytesPerS) {
     public static final int ALL_PPM = 1_000_000;
 
     /** In place of an address among the cap's {@linkplain CapSplit#leavers leavers}. */
@@ -89,7 +97,9 @@ public record ServerSettings(
                 Optional.empty(),
                 List.of(),
                 "",
-                false);
+                false,
+                "",
+                Optional.empty());
     }
 
     public ServerSettings {
@@ -98,6 +108,10 @@ public record ServerSettings(
         isps = List.copyOf(isps);
         lookups = Map.copyOf(lookups);
         drained = Collections.unmodifiableSet(new TreeSet<>(drained));
+    }
+
+    public FillLimits fillLimits() {
+        return new FillLimits(fillHours.isEmpty() ? null : FillHours.parse(fillHours)::contains, fillBytesPerS.orElse(FillLimits.UNLIMITED));
     }
 
     public CapTable<Server> capTable() {
@@ -327,6 +341,14 @@ public record ServerSettings(
         return edited(copy -> copy.tokensOnly = changed);
     }
 
+    public ServerSettings withFillHours(String changed) {
+        return edited(copy -> copy.fillHours = changed);
+    }
+
+    public ServerSettings withFillBytesPerS(Optional<Long> changed) {
+        return edited(copy -> copy.fillBytesPerS = changed);
+    }
+
     public ServerSettings with(DirectoryStamps changed) {
         return edited(copy -> copy.stamps = Optional.of(changed));
     }
@@ -353,6 +375,8 @@ public record ServerSettings(
         List<String> isps = isps();
         String tokenKey = tokenKey();
         boolean tokensOnly = tokensOnly();
+        String fillHours = fillHours();
+        Optional<Long> fillBytesPerS = fillBytesPerS();
 
         ServerSettings toSettings() {
             return new ServerSettings(
@@ -369,7 +393,7 @@ public record ServerSettings(
                     stamps,
                     isps,
                     tokenKey,
-                    tokensOnly);
+                    tokensOnly, fillHours, fillBytesPerS);
         }
     }
 }

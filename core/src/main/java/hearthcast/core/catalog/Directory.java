@@ -14,6 +14,11 @@ public interface Directory {
         return IspTable.NONE;
     }
 
+    /** Only servers know them. */
+    default FillLimits fillLimits() {
+        return FillLimits.NONE;
+    }
+
     /** The homes whose lending the operator has suspended. Only servers know them. */
     default Set<Long> suspended() {
         return Set.of();

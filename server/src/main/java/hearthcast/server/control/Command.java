@@ -298,6 +298,11 @@ sealed interface Command {
 
     record SetTokensOnly(boolean on) implements OfSettings {}
 
+    /** Empty for all day. */
+    record SetFillHours(String hours) implements OfSettings {}
+
+    record SetFillBudget(long bytesPerS) implements OfSettings {}
+
     /** Suspends these homes' lending, or lifts that. All of them or none. */
     record Suspend(List<Long> homes, boolean on) implements OfSettings {
         public Suspend {

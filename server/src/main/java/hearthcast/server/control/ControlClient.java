@@ -307,6 +307,14 @@ public final class ControlClient implements AutoCloseable {
         return change(new Command.SetTokenKey(key, replaces));
     }
 
+    public long setFillHours(String hours) throws IOException {
+        return change(new Command.SetFillHours(hours));
+    }
+
+    public long setFillBudget(long bytesPerS) throws IOException {
+        return change(new Command.SetFillBudget(bytesPerS));
+    }
+
     public long setTokensOnly(boolean on) throws IOException {
         return change(new Command.SetTokensOnly(on));
     }

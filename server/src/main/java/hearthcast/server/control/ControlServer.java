@@ -10,6 +10,7 @@ import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
+import hearthcast.client.directory.FillHours;
 import hearthcast.client.directory.Listing;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
@@ -262,6 +263,10 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             lookups.prepare(view.settings(), spec);
         }
+        // Here and not in the log, since replicas may know different time zones.
+        if (command instanceof Command.SetFillHours(String hours) && !hours.isEmpty()) {
+            var _ = FillHours.parse(hours);
+        }
         if (command instanceof Command.SetDefaultFallback) {
             var _ = restores.beginStamps(view);
         }
@@ -269,6 +274,8 @@ public final class ControlServer implements AutoCloseable {
                         || command instanceof Command.SetIsps
                         || command instanceof Command.SetTokenKey
                         || command instanceof Command.SetTokensOnly
+                        || command instanceof Command.SetFillHours
+                        || command instanceof Command.SetFillBudget
                         || command instanceof Command.Suspend)
                 && !restores.beginStamps(view)) {
             throw new BadInput("first upgrade all three control replicas");

@@ -55,6 +55,7 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                                 + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
             case Command.SetDefaultFallback _ ->
                 require(settings.hasStamps(), "first upgrade all three control replicas");
+            case Command.SetFillBudget(long bytesPerS) -> require(bytesPerS >= 0, "a budget cannot be negative");
             case Command.SetTokensOnly(boolean on) ->
                 require(!on || !settings.tokenKey().isEmpty(), "no home could enrol; first run `hearthcast tokens`");
             case Command.Suspend(List<Long> homes, boolean on) -> {

@@ -11,6 +11,7 @@ import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.directory.CapSplit;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Mbps;
+import hearthcast.core.catalog.FillLimits;
 import hearthcast.protocol.auth.Key;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -115,6 +116,9 @@ final class SettingsRules {
                                 + " `hearthcast tokens` last ran, or add --replace-key, which voids them all");
                 yield old.withTokenKey(key);
             }
+            case Command.SetFillHours(String hours) -> old.withFillHours(hours);
+            case Command.SetFillBudget(long bytesPerS) ->
+                old.withFillBytesPerS(Optional.of(bytesPerS).filter(most -> most != FillLimits.UNLIMITED));
             case Command.SetTokensOnly(boolean on) -> old.withTokensOnly(on);
             case Command.Suspend _ -> old;
             case Command.SetPeerUpload(boolean on) -> old.withPeerUpload(on);

@@ -19,6 +19,7 @@ import hearthcast.core.cap.CapTable;
 import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.ShareLease;
 import hearthcast.core.cap.Tenure;
+import hearthcast.core.catalog.FillLimits;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.isp.IspTable;
 import hearthcast.daemon.admin.Access;
@@ -224,6 +225,11 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     @Override
     public IspTable isps() {
         return isps.table();
+    }
+
+    @Override
+    public FillLimits fillLimits() {
+        return listing().fillLimits();
     }
 
     @Override

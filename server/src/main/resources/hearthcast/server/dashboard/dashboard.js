@@ -79,6 +79,8 @@ function drawSavings(all, f) {
   const unconfirmed = (source) => f[`total_scheduler_played_bytes_unconfirmed.${source}`];
   const from = (label, source, note = share(source)) => tile(label, size(bytes(source)),
     unconfirmed(source) > 0 ? `${note}; up to ${size(bytes(source) + unconfirmed(source))} with unconfirmed reports` : note);
+  const saved = ["peer", "central", "cache"].reduce((sum, source) => sum + (all[`total_scheduler_played_bytes.${source}`] ?? 0), 0) - all.total_origin_egress_bytes;
+  const net = Number.isNaN(saved) ? "" : saved > 0 ? `; ${size(saved)} saved, net of filling` : `; origins sent ${size(-saved)} more than was played`;
   const handovers = f.total_scheduler_fallback_handovers;
   $("#savings").replaceChildren(
     from("From peers", "peer"),
@@ -86,7 +88,7 @@ function drawSavings(all, f) {
     from("From the fallback", "fallback",
       handovers > 0 ? `and whatever followed ${number(handovers)} manifests sent there` : share("fallback")),
     tile("All that servers sent", size(all.total_origin_egress_bytes + (all.total_directory_egress_bytes ?? 0) + (all.total_reserved_egress_bytes ?? 0)),
-      "with filling caches, placement and the directory, since they started"));
+      `with filling caches, placement and the directory, since they started${net}`));
 }
 
 /** Schedulers hear of a good connection late, or never. Until they do, the sampled homes' own counts stand in. */

@@ -1,4 +1,4 @@
-package hearthcast.box;
+package hearthcast.common.io;
 
 import hearthcast.BadInput;
 import java.time.LocalTime;
@@ -6,7 +6,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
 
-/** The part of each day, in local time, when a box may upload. It may span midnight; equal ends mean all day. */
+/** A part of each day. It may span midnight; equal ends mean all day. */
 public record Hours(LocalTime from, LocalTime until) {
     public static final Hours ALWAYS = new Hours(LocalTime.MIDNIGHT, LocalTime.MIDNIGHT);
 
@@ -26,7 +26,7 @@ public record Hours(LocalTime from, LocalTime until) {
         }
     }
 
-    boolean contains(LocalTime time) {
+    public boolean contains(LocalTime time) {
         boolean started = !time.isBefore(from);
         boolean ended = !time.isBefore(until);
         return from.isBefore(until) ? started && !ended : started || !ended;
