@@ -2,7 +2,7 @@
 from rig import *
 
 ctl, led, org, sch = cluster()
-boxes = [box(f"box{i}", "--slots", "4", "--uplink-mbps", "200", "--cache-gb", "2").start() for i in range(4)]
+boxes = [box(f"box{i}", "--slots", "4", "--cache-gb", "2").start() for i in range(4)]
 home = viewer("home").start(); up(*boxes, home)
 sent = lambda: org[0].m("origin_egress_bytes_total") / 1e6
 def over(seconds): before = sent(); time.sleep(seconds); return sent() - before
