@@ -1,0 +1,27 @@
+# Hours and a budget for filling
+
+## Problem
+
+In a pilot's trial, origins sent 10.5 GB to fill caches while 0.66 GB was played, and `status` said that 60% came from peers. The operator could only lower the cap, which viewers need.
+
+## Where to hold it back
+
+| Option | Why not, or why |
+|---|---|
+| Origins refuse background tickets beyond a rate | Exact to the second. But a box that waits 90 s drops its part of a cell, so a tight budget would be spent on nothing. Refused bids cost the cap, and a ticket does not say that it is a preheat's. |
+| Gigabytes a day | Some server would have to remember the day's count through crashes and restores. A rate and hours give the same bound, and `set` prints it. |
+| **Each shard paces its orders** | Chosen. Only a fill that is marked as a seed may turn to an origin, so boxes of 0.6.0 obey too. A fill is charged whole, and the next waits until that is paid off. |
+
+Copies between boxes cost the origins nothing, and go on at any hour: they are what mends an evening's outage.
+With no limits set, no order and no random draw changes.
+
+## Wrong guess
+
+Two shards keep each shelf. In a small cluster both order a seed at once, and the second is served by the first one's box. Charging both used 12.9 MB of a budget of 30, on real processes.
+Under limits the second now waits until it has had budget to spare for 30 s, as it would in a large cluster.
+
+## What it costs
+
+- A shard can be one title's part of a shelf ahead of its budget, and a fill that has begun outlasts the hours.
+- A shard with nothing to seed does not lend its part. Failed fills stay charged.
+- What is not filled by the peak is fetched then, by viewers' copies. That is why there is no limit by default.
