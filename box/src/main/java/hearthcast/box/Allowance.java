@@ -1,7 +1,6 @@
 package hearthcast.box;
 
 import hearthcast.client.directory.Reckoning;
-import hearthcast.common.io.Hours;
 import hearthcast.common.io.SmallFile;
 import hearthcast.daemon.MirroredFile;
 import hearthcast.protocol.Tuning;

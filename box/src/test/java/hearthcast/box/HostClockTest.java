@@ -2,6 +2,7 @@ package hearthcast.box;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.common.io.Hours;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneId;

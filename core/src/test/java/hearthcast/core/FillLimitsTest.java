@@ -73,7 +73,9 @@ class FillLimitsTest {
             shards.forEach(shard -> shard.preheat(7));
             stage.runMs(1_000);
         }
-        assertThat(shards).map(shard -> shard.explainTitle(7)).allMatch(report -> report.leastCopies() >= Math.min(2, report.boxes()));
+        assertThat(shards)
+                .map(shard -> shard.explainTitle(7))
+                .allMatch(report -> report.leastCopies() >= Math.min(2, report.boxes()));
         assertThat(stage.transport.transfers).allMatch(each -> SegmentKey.title(each.ticket.segment()) == 7);
 
         Home viewer = stage.viewer(50);

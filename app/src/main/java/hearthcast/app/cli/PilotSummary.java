@@ -43,7 +43,8 @@ final class PilotSummary {
         return settings.fillBytesPerS()
                 .map(bytesPerS -> bytesPerS == 0
                         ? "only for viewers and --preheat"
-                        : "%s, at %s Mbps, or %,.1f GB a day".formatted(when, Mbps.format(bytesPerS), (double) bytesPerS * dayS / 1e9))
+                        : "%s, at %s Mbps, or %,.1f GB a day"
+                                .formatted(when, Mbps.format(bytesPerS), (double) bytesPerS * dayS / 1e9))
                 .orElse(when + ", as the cap allows");
     }
 
@@ -88,7 +89,8 @@ final class PilotSummary {
                 .formatted(
                         netBytes(servers) / 1e6,
                         netBytes(servers) > 0
-                                ? ", or %.1f%% of what was played".formatted(100 * netBytes(servers) / servedBytes(servers))
+                                ? ", or %.1f%% of what was played"
+                                        .formatted(100 * netBytes(servers) / servedBytes(servers))
                                 : ", so it has not paid yet; see `set --fill-mbps`"));
         lines.add("  The directory has taken %,.1f MB more.".formatted(sum(servers, "directory_egress_bytes") / 1e6));
         return lines;

@@ -260,7 +260,8 @@ public final class SettingsCommands {
     @Command(
             name = "set",
             sortOptions = false,
-            description = "Changes the cap, uploads from boxes, filling, a fallback or the share of homes, while running.")
+            description =
+                    "Changes the cap, uploads from boxes, filling, a fallback or the share of homes, while running.")
     public static final class Set extends OfCap {
         private static final String OFF = "off";
         private static final String ANY = "any";
@@ -284,8 +285,9 @@ public final class SettingsCommands {
         @Option(
                 names = "--fill-hours",
                 paramLabel = "HH:MM-HH:MM [ZONE]|" + ANY,
-                description = "When origins may fill caches, in UTC or such a zone as Europe/Berlin. Viewers' copies and"
-                        + " --preheat pass this and the budget.")
+                description =
+                        "When origins may fill caches, in UTC or such a zone as Europe/Berlin. Viewers' copies and"
+                                + " --preheat pass this and the budget.")
         @Nullable
         String fillHours;
 
@@ -337,7 +339,9 @@ public final class SettingsCommands {
             }
             Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
             Options.requireWithin("--share-percent", sharePercent, 0, 100);
-            String hours = fillHours == null ? null : fillHours.equals(ANY) ? "" : FillHours.parse(fillHours).text();
+            String hours = fillHours == null
+                    ? null
+                    : fillHours.equals(ANY) ? "" : FillHours.parse(fillHours).text();
             Long budget = fillMbps == null ? null : budget(fillMbps);
             StringJoiner changes = new StringJoiner(" ");
             if (hours != null) {
@@ -347,7 +351,8 @@ public final class SettingsCommands {
                 control.setFillBudget(budget);
             }
             if (hours != null || budget != null) {
-                changes.add("Origins fill caches " + PilotSummary.filling(control.listing().settings()) + ".");
+                changes.add("Origins fill caches "
+                        + PilotSummary.filling(control.listing().settings()) + ".");
             }
             if (fallback != null) {
                 changes.add(setFallback(cluster, control, fallback));
@@ -374,7 +379,8 @@ public final class SettingsCommands {
                 return settle(control, changes.add(capIs(bytesPerS)).toString());
             }
             if (changes.length() == 0) {
-                throw new BadInput("give --cap-mbps, --peer-upload, --fallback or --share-percent, or --shared-token, --fill-hours or --fill-mbps");
+                throw new BadInput(
+                        "give --cap-mbps, --peer-upload, --fallback or --share-percent, or --shared-token, --fill-hours or --fill-mbps");
             }
             return spreadSettled(control, control.newestChange(), changes.toString());
         }

@@ -15,7 +15,8 @@ public record FillHours(Hours hours, ZoneId zone) {
         String[] words = text.strip().split("(?<=[0-9]) +(?=[A-Za-z])", 2);
         Hours hours = Hours.parse(words[0]);
         if (hours.from().equals(hours.until())) {
-            throw new BadInput("the hours start as they end; for all day give `--fill-hours any`, and for never `--fill-mbps 0`");
+            throw new BadInput(
+                    "the hours start as they end; for all day give `--fill-hours any`, and for never `--fill-mbps 0`");
         }
         try {
             return new FillHours(hours, ZoneId.of(words.length == 1 ? "UTC" : words[1]));

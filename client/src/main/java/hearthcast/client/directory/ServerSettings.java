@@ -111,7 +111,9 @@ public record ServerSettings(
     }
 
     public FillLimits fillLimits() {
-        return new FillLimits(fillHours.isEmpty() ? null : FillHours.parse(fillHours)::contains, fillBytesPerS.orElse(FillLimits.UNLIMITED));
+        return new FillLimits(
+                fillHours.isEmpty() ? null : FillHours.parse(fillHours)::contains,
+                fillBytesPerS.orElse(FillLimits.UNLIMITED));
     }
 
     public CapTable<Server> capTable() {
@@ -393,7 +395,9 @@ public record ServerSettings(
                     stamps,
                     isps,
                     tokenKey,
-                    tokensOnly, fillHours, fillBytesPerS);
+                    tokensOnly,
+                    fillHours,
+                    fillBytesPerS);
         }
     }
 }

@@ -18,12 +18,21 @@ class FillHoursTest {
         "23:00-02:00 UTC-5, 2027-07-10T06:30:00Z, true"
     })
     void theyGoByTheirZoneAsStored(String given, Instant at, boolean isWithin) {
-        assertThat(FillHours.parse(FillHours.parse(given).text()).contains(at.toEpochMilli())).isEqualTo(isWithin);
+        assertThat(FillHours.parse(FillHours.parse(given).text()).contains(at.toEpochMilli()))
+                .isEqualTo(isWithin);
     }
 
     @ParameterizedTest
-    @CsvSource({"'', must look like", "1-6, must look like", "01:00-25:00, must look like", "01:00-06:00 Mars/Olympus, no time zone", "03:00-03:00, all day"})
+    @CsvSource({
+        "'', must look like",
+        "1-6, must look like",
+        "01:00-25:00, must look like",
+        "01:00-06:00 Mars/Olympus, no time zone",
+        "03:00-03:00, all day"
+    })
     void othersAreRefused(String given, String why) {
-        assertThatThrownBy(() -> FillHours.parse(given)).isInstanceOf(BadInput.class).hasMessageContaining(why);
+        assertThatThrownBy(() -> FillHours.parse(given))
+                .isInstanceOf(BadInput.class)
+                .hasMessageContaining(why);
     }
 }

@@ -28,7 +28,9 @@ final class FillBudget {
             creditBytes = 0;
         } else if (isOpen) {
             double bytesPerS = (double) limits.bytesPerS()
-                    / topology.regions().stream().mapToInt(region -> region.shards().size()).sum();
+                    / topology.regions().stream()
+                            .mapToInt(region -> region.shards().size())
+                            .sum();
             creditBytes = Math.min(bytesPerS * SAVED_S, creditBytes + bytesPerS * (double) elapsedUs / 1e6);
         }
     }

@@ -51,8 +51,13 @@ record Setting<T>(
                     Command.SetTokensOnly.class,
                     ServerSettings::tokensOnly,
                     ServerSettings::withTokensOnly),
-            new Setting<>("fillHours", Command.SetFillHours.class, ServerSettings::fillHours, ServerSettings::withFillHours),
-            new Setting<>("fillBytesPerS", Command.SetFillBudget.class, ServerSettings::fillBytesPerS, ServerSettings::withFillBytesPerS),
+            new Setting<>(
+                    "fillHours", Command.SetFillHours.class, ServerSettings::fillHours, ServerSettings::withFillHours),
+            new Setting<>(
+                    "fillBytesPerS",
+                    Command.SetFillBudget.class,
+                    ServerSettings::fillBytesPerS,
+                    ServerSettings::withFillBytesPerS),
             new Setting<>("leftOutPpm", Command.LeaveOut.class, ServerSettings::leftOutPpm, ServerSettings::leavingOut),
             new Setting<>(
                     "keys",

@@ -59,7 +59,10 @@ final class ShardSeries {
             case ROLL_CALLS ->
                 counter("scheduler_roll_calls", "Times that many failures made the shard check on all its boxes.");
             case BOXES_CALLED -> counter("scheduler_boxes_called", "Boxes asked whether they are still there.");
-            case BUDGETED_FILL_BYTES -> counter("scheduler_budgeted_fill_bytes", "What fills were let take from origins, while filling had hours or a budget.");
+            case BUDGETED_FILL_BYTES ->
+                counter(
+                        "scheduler_budgeted_fill_bytes",
+                        "What fills were let take from origins, while filling had hours or a budget.");
             case FILLS -> counter("scheduler_fills", "Orders to copy a shelf.");
             case ORDERS -> counter("scheduler_orders", "Orders to copy a run or to relay a stripe.");
             case NOW_BOXES -> gauge("scheduler_boxes", "Boxes that are lending.");

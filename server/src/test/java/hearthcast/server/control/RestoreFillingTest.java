@@ -25,7 +25,9 @@ class RestoreFillingTest extends RestoreFixture {
 
         cluster.followAll(running);
 
-        eventually("the origin is heard", () -> !control.listing().settings().fillHours().isEmpty());
+        eventually(
+                "the origin is heard",
+                () -> !control.listing().settings().fillHours().isEmpty());
         assertThat(control.listing().fillLimits().bytesPerS()).isEqualTo(FillLimits.UNLIMITED);
         assertThat(control.listing().fillLimits().isOpenAt(0)).isFalse();
     }
