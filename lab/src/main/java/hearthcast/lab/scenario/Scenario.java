@@ -13,6 +13,7 @@ public record Scenario(
         long capBytesPerS,
         int origins,
         int originWriteUs,
+        OriginLink originLink,
         Library catalog,
         Audience viewers,
         Network network,
@@ -24,6 +25,12 @@ public record Scenario(
 
     /** How long receipts may drain after {@link #durationUs}. */
     public static final long DRAIN_US = 120_000_000;
+
+    /** What each origin's link carries besides content: the packets of its connections, and its datagrams. */
+    public record OriginLink(double packetsPerS, int queueUs) {
+        /** About what one machine's kernel handles. */
+        public static final OriginLink USUAL = new OriginLink(1_000_000, 100_000);
+    }
 
     public Scenario {
         regions = List.copyOf(regions);
@@ -60,6 +67,7 @@ public record Scenario(
                 capBytesPerS,
                 origins,
                 originWriteUs,
+                originLink,
                 catalog,
                 viewers,
                 network,

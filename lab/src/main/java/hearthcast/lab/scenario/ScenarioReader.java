@@ -1,5 +1,6 @@
 package hearthcast.lab.scenario;
 
+import hearthcast.lab.scenario.Scenario.OriginLink;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.common.toml.Table;
 import hearthcast.core.box.Offer;
@@ -49,7 +50,7 @@ final class ScenarioReader {
         Library library = library(root.table("catalog"));
         List<Area> regions = regions(root);
         List<BoxClass> classes = classes(root);
-        Table central = root.table("central").allowing("cap_mbps origins write_ms");
+        Table central = root.table("central").allowing("cap_mbps origins write_ms packets_per_s queue_ms");
         int origins = central.has("origins") ? central.whole("origins", 1, MOST_ORIGINS) : 1;
         EventReader eventReader = new EventReader(library, regions, classes, origins);
         List<Event> events =
@@ -71,12 +72,19 @@ final class ScenarioReader {
                 central.mbps("cap_mbps", 0),
                 origins,
                 delayUs(central, "write_ms"),
+                originLink(central),
                 library,
                 audience(root.table("viewers")),
                 network(root.table("network")),
                 regions,
                 classes,
                 events);
+    }
+
+    private static OriginLink originLink(Table central) {
+        return new OriginLink(
+                central.has("packets_per_s") ? central.number("packets_per_s", 1, 1e9) : OriginLink.USUAL.packetsPerS(),
+                central.has("queue_ms") ? delayUs(central, "queue_ms") : OriginLink.USUAL.queueUs());
     }
 
     private static Library library(Table table) {

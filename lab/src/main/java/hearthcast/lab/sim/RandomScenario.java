@@ -91,6 +91,7 @@ final class RandomScenario {
                 Math.max(10 * MBPS, (long) (demandBytesPerS * capShare)),
                 origins,
                 0,
+                Scenario.OriginLink.USUAL,
                 library,
                 new Audience(
                         oneOf(3_000_000, 4_000_000, 4_000_000, 6_000_000),

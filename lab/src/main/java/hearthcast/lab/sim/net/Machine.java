@@ -31,7 +31,7 @@ public final class Machine extends AccessLink {
     @Nullable
     Incarnation running;
 
-    /** Only a scheduler's machine has one. */
+    /** Only a scheduler's machine has one, and an origin's, for its link. */
     @Nullable
     DatagramBudget budget;
 

@@ -80,6 +80,10 @@ public final class Network {
                 0,
                 1,
                 Attachment.ofServer(number)));
+        if (kind == Kind.ORIGIN) {
+            Scenario.OriginLink link = world.scenario().originLink();
+            machines.getLast().budget = new DatagramBudget(link.packetsPerS(), link.queueUs());
+        }
         return machines.getLast();
     }
 
@@ -237,7 +241,7 @@ public final class Network {
         }
         long nowUs = machine.lane.nowUs();
         long waitUs = machine.budget.waitUs(nowUs);
-        if (nowUs >= 0) {
+        if (nowUs >= 0 && machine.kind != Kind.ORIGIN) {
             boolean dropped = waitUs == DatagramBudget.DROPPED;
             machine.lane
                     .recorder()

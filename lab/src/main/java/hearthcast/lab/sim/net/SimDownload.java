@@ -160,8 +160,7 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
             onMissed();
         } else {
             SimUpload other = upload;
-            long legs = toHome ? 1L : 3L;
-            lane.post(source.lane, legs * oneWayUs, () -> other.onRequest(from));
+            lane.post(source.lane, oneWayUs, toHome ? () -> other.onRequest(from) : () -> other.onDialled(from));
         }
     }
 
