@@ -22,6 +22,7 @@ final class BoxSeries {
             case ASKS -> counter("home_asks", "Asks sent to this region's shards.");
             case ASKS_OVERDUE -> counter("home_asks_overdue", "Asks that were not answered in time.");
             case ASKS_ABROAD -> counter("home_asks_abroad", "Asks sent to other regions.");
+            case KNOCKS -> counter("home_knocks", "Requests to a shard for a turn at an origin.");
             case HEDGES -> counter("home_hedges", "Transfers cut short because another source took over.");
             case SOURCES_CONNECTED -> counter("home_sources_connected", "Granted boxes that answered.");
             case SOURCES_UNREACHABLE -> counter("home_sources_unreachable", "Granted boxes that never answered.");

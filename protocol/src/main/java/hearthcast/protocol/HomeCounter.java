@@ -10,6 +10,7 @@ public enum HomeCounter {
     ASKS,
     ASKS_OVERDUE,
     ASKS_ABROAD,
+    KNOCKS,
     HEDGES,
     SOURCES_CONNECTED,
     SOURCES_UNREACHABLE,

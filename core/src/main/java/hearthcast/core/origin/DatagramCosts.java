@@ -19,6 +19,15 @@ public final class DatagramCosts {
     /** Homes must learn their addresses under any cap, even 0, to serve each other. This is a few greetings a second. */
     private static final int LEAST_BYTES_PER_S = 500;
 
+    /** A refused bid's packets take 230 bytes, and all of them may take a twentieth of the share. */
+    private static final double SHARE_BYTES_PER_BID = 20 * 230;
+
+    /** Beyond a fifth of a core's worth, six for each lowest rung that the share carries keep it full. */
+    private static final double AMPLE_BIDS_PER_S = 4_000;
+
+    private static final double AMPLE_SHARE_BYTES_PER_BID = 32_000;
+    private static final int LEAST_BIDS_PER_S = 40;
+
     private final EgressLimiter limiter;
     private final LongConsumer charge;
     private final int divisor;
@@ -37,6 +46,13 @@ public final class DatagramCosts {
         this.divisor = divisor;
         toHomes = new TokenBucket(nowUs);
         toShards = new TokenBucket(nowUs);
+    }
+
+    /** How many bids it can afford to turn away. Shards give turns for no more. */
+    int bidsPerS() {
+        double share = (double) limiter.wholeBytesPerS() * divisor;
+        double ample = Math.max(AMPLE_BIDS_PER_S, share / AMPLE_SHARE_BYTES_PER_BID);
+        return (int) Math.clamp(share / SHARE_BYTES_PER_BID, LEAST_BIDS_PER_S, ample);
     }
 
     /** Whether these datagrams may go to a home. One that gets no answer asks again. */

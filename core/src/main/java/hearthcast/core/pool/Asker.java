@@ -1,5 +1,9 @@
 package hearthcast.core.pool;
 
+import hearthcast.protocol.message.TurnDecoder;
+import hearthcast.protocol.message.KnockEncoder;
+import hearthcast.protocol.message.Need;
+import java.util.function.Consumer;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
@@ -33,6 +37,7 @@ import java.util.SequencedMap;
  */
 public final class Asker {
     private static final int MAX_OPEN_ASKS = 256;
+    private static final int MAX_OPEN_KNOCKS = 4;
     private static final int MAX_REMEMBERED = 64;
     private static final int NUMBERS_PER_MS = 32;
 
@@ -52,6 +57,8 @@ public final class Asker {
 
     private record Open(long number, long sentUs, long shard, int rendition, Listener listener) {}
 
+    private record OpenKnock(long number, Consumer<TurnDecoder> listener) {}
+
     /** A restore can give a title's id to another edition, which counts afresh. */
     private record Rendition(int number, Nonce edition) {}
 
@@ -60,6 +67,7 @@ public final class Asker {
     private final HomeLink link;
     private final Reach reach;
     private final ArrayDeque<Open> open = new ArrayDeque<>(2);
+    private final List<OpenKnock> knocks = new ArrayList<>(0);
     private final List<Review> reviews = new ArrayList<>(0);
     private final SequencedMap<Long, Long> suspectUntilUs = new LinkedHashMap<>();
     private final SequencedMap<Rendition, Edge> edges = new LinkedHashMap<>();
@@ -108,10 +116,21 @@ public final class Asker {
         reviews.removeIf(review -> review.shard == shard);
         AskEncoder.ReviewsEncoder group = ask.reviewsCount(due.size());
         due.forEach(review -> write(review, group.next().review()));
-        link.sendPadded(shard, ask, Sizes.answerBytes(grants) + Sizes.LAYOUT_BYTES);
+        link.sendPadded(shard, ask, Sizes.answerBytes(grants) + Sizes.LAYOUT_BYTES + Sizes.RATION_BYTES);
         boolean isFar =
                 isAbroad(shard) && !link.directory().topology().origins().contains(shard);
         link.counters().increment(isFar ? HomeCounter.ASKS_ABROAD : HomeCounter.ASKS);
+    }
+
+    /** Asks for a turn at an origin. The answer is valid only during the call. */
+    void knock(long shard, long origin, Need need, boolean isUnheard, Consumer<TurnDecoder> listener) {
+        if (knocks.size() == MAX_OPEN_KNOCKS) {
+            knocks.removeFirst();
+        }
+        knocks.add(new OpenKnock(nextNumber, listener));
+        KnockEncoder knock = link.begin(new KnockEncoder()).number(nextNumber++);
+        link.send(shard, knock.origin(origin).need(need).unheard((short) (isUnheard ? 1 : 0)));
+        link.counters().increment(HomeCounter.KNOCKS);
     }
 
     /**
@@ -189,6 +208,7 @@ public final class Asker {
     public boolean onMessage(Inbound inbound) {
         switch (inbound.type()) {
             case AnswerDecoder.TEMPLATE_ID -> onAnswer(inbound.read(new AnswerDecoder()));
+            case TurnDecoder.TEMPLATE_ID -> onTurn(inbound.read(new TurnDecoder()));
             case StaleDecoder.TEMPLATE_ID ->
                 nextNumber =
                         Math.max(nextNumber, inbound.read(new StaleDecoder()).highest() + 1);
@@ -272,6 +292,15 @@ public final class Asker {
         }
         onPublished(ask.rendition, answer.liveEdge(), answer.edgeAgeUs());
         ask.listener.onAnswer(ask.shard, answer);
+    }
+
+    private void onTurn(TurnDecoder turn) {
+        for (int at = 0; at < knocks.size(); at++) {
+            if (knocks.get(at).number == turn.number()) {
+                knocks.remove(at).listener.accept(turn);
+                return;
+            }
+        }
     }
 
     private void onDown(long from, AnswerDecoder answer, long nowUs) {

@@ -34,6 +34,7 @@ final class Central {
     /** What one origin said last. */
     static final class Origin {
         final long address;
+        final Turnstile turnstile;
         int place;
         long bytesPerS;
         long spareBytesPerS;
@@ -49,8 +50,9 @@ final class Central {
         /** A bit for each shard of this region that it has not heard from. */
         long down;
 
-        Origin(long address) {
+        Origin(long address, long nowUs) {
             this.address = address;
+            turnstile = new Turnstile(nowUs);
         }
 
         boolean isSilent(long nowUs) {
@@ -102,6 +104,24 @@ final class Central {
             heardUs = Math.max(heardUs, origin.stampUs);
         }
         return nowUs - heardUs > VALID_US ? (double) (heardUs - nowUs) / 1e6 : (double) of.spareBytesPerS;
+    }
+
+    /** The origin that a home has knocked for or, if their directories differ, any. */
+    @Nullable
+    Origin at(long address) {
+        asks++;
+        for (Origin origin : origins) {
+            if (origin.address == address) {
+                return origin;
+            }
+        }
+        return origins.isEmpty() ? null : origins.getFirst();
+    }
+
+    double standingPerS() {
+        return origins.stream()
+                .mapToDouble(origin -> origin.turnstile.standingPerS())
+                .sum();
     }
 
     boolean hearsAll(long nowUs) {
@@ -162,7 +182,7 @@ final class Central {
     }
 
     /** @param unqueued whether it is known not to have waited here, so that its trip is all the route's */
-    void onCapacity(CapacityDecoder told, boolean unqueued, long nowUs) {
+    void onCapacity(CapacityDecoder told, boolean tellsBids, boolean unqueued, long nowUs) {
         Origin origin = told.origin() < origins.size() ? origins.get(told.origin()) : null;
         if (origin != null && told.stampUs() > origin.stampUs && told.stampUs() <= nowUs) {
             long tripUs = nowUs - told.stampUs();
@@ -174,6 +194,7 @@ final class Central {
             origin.bytesPerS = told.bytesPerS();
             origin.spareBytesPerS = told.spareBytesPerS();
             origin.shards = Math.max(1, told.shards());
+            origin.turnstile.onTold(tellsBids ? told.bidsPerS() : Turnstile.ASSUMED_BIDS_PER_S, origin.shards);
             origin.down = told.down();
             down = agreedDown(nowUs);
             unansweredSinceUs = Times.NEVER;
@@ -203,6 +224,7 @@ final class Central {
             origin.queuedUs = Math.max(
                     origin.queuedUs,
                     origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
+            origin.turnstile.onPoll(origin.queuedUs > QUEUED_US || origin.isSilent(nowUs));
         }
         asks = 0;
         double sinceUs = (double) (nowUs - polledUs);
@@ -220,7 +242,7 @@ final class Central {
                 .map(address -> known.stream()
                         .filter(each -> each.address == address)
                         .findFirst()
-                        .orElseGet(() -> new Origin(address)))
+                        .orElseGet(() -> new Origin(address, nowUs)))
                 .toList();
 
         boolean anyKnown = origins.isEmpty();

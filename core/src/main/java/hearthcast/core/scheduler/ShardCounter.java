@@ -16,6 +16,8 @@ public enum ShardCounter {
     /** Those of them that were dropped because the cap leaves no room for answers. */
     ASKS_OVER_CAP,
     ANSWERS_LOWERED,
+    KNOCKS,
+    TURNS,
     SEGMENTS_GRANTED,
     LEASES,
     LEASES_ABROAD,

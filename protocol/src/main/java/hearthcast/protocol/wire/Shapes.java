@@ -1,5 +1,6 @@
 package hearthcast.protocol.wire;
 
+import hearthcast.protocol.message.TurnDecoder;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.CapacityDecoder;
@@ -52,6 +53,7 @@ final class Shapes {
             case NoticeDecoder.TEMPLATE_ID -> NoticeDecoder.BLOCK_LENGTH;
             case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.BLOCK_LENGTH;
             case AnswerDecoder.TEMPLATE_ID -> AnswerDecoder.BLOCK_LENGTH;
+            case TurnDecoder.TEMPLATE_ID -> TurnDecoder.BLOCK_LENGTH;
             case StaleDecoder.TEMPLATE_ID -> StaleDecoder.BLOCK_LENGTH;
             case PollDecoder.TEMPLATE_ID -> PollDecoder.unheraldedEncodingOffset();
             case CapacityDecoder.TEMPLATE_ID -> CapacityDecoder.reservesEncodingOffset();
@@ -74,9 +76,11 @@ final class Shapes {
                 int grants = group(sealed, at, AnswerDecoder.GrantsDecoder.sbeBlockLength());
                 int pass = group(sealed, grants, AnswerDecoder.PassDecoder.sbeBlockLength());
                 int layout = group(sealed, pass, AnswerDecoder.LayoutDecoder.sbeBlockLength());
+                int shares = group(sealed, layout, AnswerDecoder.SharesDecoder.sbeBlockLength());
                 yield pass == sealed.capacity()
                         || layout == sealed.capacity()
-                        || group(sealed, layout, AnswerDecoder.SharesDecoder.sbeBlockLength()) != BROKEN;
+                        || shares == sealed.capacity()
+                        || group(sealed, shares, AnswerDecoder.RationDecoder.sbeBlockLength()) != BROKEN;
             }
             case PublishedDecoder.TEMPLATE_ID ->
                 group(sealed, at, PublishedDecoder.EdgesDecoder.sbeBlockLength()) != BROKEN;

@@ -37,6 +37,8 @@ final class ShardSeries {
                 counter(
                         "scheduler_answers_lowered",
                         "Answers that held a viewer of another region to the lowest rung.");
+            case KNOCKS -> counter("scheduler_knocks", "Requests for a turn at an origin.");
+            case TURNS -> counter("scheduler_turns", "Turns given: each lets a home bid once at an origin.");
             case SEGMENTS_GRANTED ->
                 counter("scheduler_segments_granted", "Segments in the runs that viewers were granted on boxes.");
             case LEASES -> counter("scheduler_leases", "Grants: one for each box of each run.");

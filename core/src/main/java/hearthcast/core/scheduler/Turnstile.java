@@ -1,0 +1,109 @@
+package hearthcast.core.scheduler;
+
+import hearthcast.protocol.TokenBucket;
+import hearthcast.protocol.message.Need;
+
+/**
+ * The turns that one shard gives for one origin. They come at the shard's part of what the origin says that it can turn away, or
+ * more slowly while the way there has a queue. The greater need goes first. See journal/turns.md.
+ */
+final class Turnstile {
+    /** What an origin counts as having said until it is heard, and if it is of 0.6.0. */
+    static final int ASSUMED_BIDS_PER_S = 4_000;
+
+    /** From all shards together, before the origin's link has shown that it carries more. The cluster's carried five times this. */
+    private static final double OPENING_PER_S = 1_000;
+
+    /** With each poll, the pace rises or falls by this factor. It halves if homes get no answer either, down to the least. */
+    private static final double STEP = 1.25;
+
+    private static final double LEAST_PACE = 1.0 / 16;
+
+    /** A pace that is not needed is forgotten over about fifty polls. */
+    private static final double FADING = 0.98;
+
+    /** It saves up turns for this long, and at least so many. */
+    private static final double SAVED_S = 0.25;
+
+    private static final int LEAST_SAVED = 8;
+
+    /** Those that it refuses are told to come back at twice the rate of turns, so that none is left over, but within a request's time. */
+    private static final int KNOCKS_PER_TURN = 2;
+
+    private static final long LEAST_WAIT_US = 50_000;
+    private static final long LONGEST_WAIT_US = 4_000_000;
+
+    private static final int NEEDS = Need.FIRST_COPY.value() + 1;
+
+    private final TokenBucket turns;
+    private final long[] queuedUntilUs = new long[NEEDS];
+    private double openingPerS;
+    private double mostPace;
+    private double pace = 1;
+    private boolean ranShort;
+    private boolean wasUnheard;
+
+    Turnstile(long nowUs) {
+        turns = new TokenBucket(nowUs - 1_000_000);
+        onTold(ASSUMED_BIDS_PER_S, 1);
+    }
+
+    /** Half of a small allowance is left for standing turns. */
+    void onTold(int bidsPerS, int shards) {
+        double opening = Math.clamp(bidsPerS / 2.0, 1, OPENING_PER_S);
+        openingPerS = opening / shards;
+        mostPace = Math.max(1, bidsPerS / opening - 1);
+    }
+
+    /**
+     * A late poll alone may be the shard's own queue, and homes can lie, so it takes both to go below the opening pace.
+     *
+     * @param isLate whether the origin's answer to the last poll was, or has not come
+     */
+    void onPoll(boolean isLate) {
+        if (isLate) {
+            pace = wasUnheard ? pace / 2 : Math.max(Math.min(1, pace), pace / STEP);
+        } else {
+            pace = ranShort || pace < 1 ? pace * STEP : Math.max(1, pace * FADING);
+        }
+        pace = Math.clamp(pace, LEAST_PACE, mostPace);
+        ranShort = false;
+        wasUnheard = false;
+    }
+
+    /** A home says that its last bid got no answer. */
+    void onUnheard() {
+        wasUnheard = true;
+    }
+
+    /** How many standing turns a second all of the shard's homes may have together. */
+    double standingPerS() {
+        return openingPerS * Math.min(1, pace);
+    }
+
+    /** Each need leaves a part of what is saved to the greater ones. */
+    boolean take(Need need, long nowUs) {
+        double saved = Math.max(LEAST_SAVED, SAVED_S * perS());
+        turns.fill(perS(), saved, nowUs);
+        boolean isGiven = (double) turns.bytes() > saved * (NEEDS - 1 - need.value()) / NEEDS;
+        turns.charge(isGiven ? 1 : 0);
+        ranShort |= !isGiven;
+        return isGiven;
+    }
+
+    /** Returns how long one that was refused should wait. */
+    int queue(Need need, long nowUs) {
+        long waitUs = Math.min(LONGEST_WAIT_US, queuedUs(need, nowUs) + (long) (1e6 / (KNOCKS_PER_TURN * perS())));
+        queuedUntilUs[need.value()] = nowUs + waitUs;
+        return (int) Math.max(LEAST_WAIT_US, waitUs);
+    }
+
+    /** How long those that were refused are still waiting. */
+    int queuedUs(Need need, long nowUs) {
+        return Math.clamp(queuedUntilUs[need.value()] - nowUs, 0, (int) LONGEST_WAIT_US);
+    }
+
+    private double perS() {
+        return openingPerS * pace;
+    }
+}
