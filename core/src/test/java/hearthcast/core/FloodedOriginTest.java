@@ -1,76 +1,136 @@
 package hearthcast.core;
 
 import static hearthcast.core.Stage.SHARD_A;
+import static hearthcast.core.Stage.SHARD_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.origin.Origin;
+import hearthcast.protocol.message.KnockDecoder;
+import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A live crowd, and an origin whose link is so full that no connection is made in time. Each bid costs that link a new one. */
+/** Many homes want an origin that serves none of them. Each bid costs its link a connection. */
 class FloodedOriginTest {
     private static final int FIRST_VIEWER = 200;
-    private static final int VIEWERS = 40;
 
-    private final Stage stage = new Stage(SHARD_A);
+    /** An origin with this share says that it can turn away so many bids. */
+    private static final long SMALL_SHARE = 200_000;
+
+    private static final int BIDS_PER_S = 42;
+
+    private final Stage stage = new Stage(SHARD_A, SHARD_B);
     private Origin origin;
     private List<Home> crowd;
     private int sequence;
 
-    @Test
-    void aCrowdLeavesItToTheRootsAndPlaysAgainAsSoonAsTheyAreServed() {
-        stage.catalog = Stage.ladder(200);
-        stage.shard(SHARD_A);
-        stage.lend(100, 2);
-        stage.transport.script = Scripted::flow;
-        origin = stage.origin(4_000_000);
-        crowd = IntStream.range(FIRST_VIEWER, FIRST_VIEWER + VIEWERS)
-                .mapToObj(stage::viewer)
-                .toList();
-        watch(4);
-        stage.transport.silentOrigins.add(Stage.ORIGIN);
-        watch(6);
+    @ParameterizedTest
+    @CsvSource({"40, silent", "160, silent", "160, full", "160, lacking", "160, one shard dead", "160, both shards dead"})
+    void viewersOfAFilmThatNoBoxHasBidNoMoreThanItCanAffordHoweverManyTheyAre(int viewers, String trouble) {
+        start(SMALL_SHARE, 0, viewers);
+        switch (trouble) {
+            case "full" -> stage.transport.script = transfer -> transfer.finish(Transfer.End.BROKEN);
+            case "lacking" -> stage.transport.emptyOrigins.add(Stage.ORIGIN);
+            default -> stage.transport.silentOrigins.add(Stage.ORIGIN);
+        }
+        watch(Stage.SEGMENT, 2);
+        if (trouble.endsWith("dead")) {
+            stage.stop(SHARD_A);
+            stage.stop(trouble.startsWith("both") ? SHARD_B : SHARD_A);
+        }
         stage.transport.transfers.clear();
-        int requests = watch(8).size();
+        watch(Stage.SEGMENT, 3);
+
+        assertThat(stage.transport.transfers.size() / 12).as("bids a second").isBetween(1, BIDS_PER_S);
+    }
+
+    @Test
+    void aCrowdLeavesAFloodedLinkToTheRootsAndPlaysAgainAsSoonAsTheyAreServed() {
+        start(4_000_000, 120, 80);
+        watch(Stage.LIVE, 4);
+        stage.transport.silentOrigins.add(Stage.ORIGIN);
+        stage.lost = datagram -> datagram.to() == Stage.ORIGIN && stage.nowUs / 100_000 % 8 > 0;
+        watch(Stage.LIVE, 3);
+        stage.transport.transfers.clear();
+        watch(Stage.LIVE, 4);
 
         assertThat(stage.transport.transfers.stream()
-                        .filter(bid -> bid.ticket.isCentral() && bid.ticket.holder() >= Stage.id(FIRST_VIEWER))
-                        .count())
-                .isLessThan(requests / 4);
+                                .filter(bid -> bid.ticket.isCentral() && bid.ticket.holder() >= Stage.id(FIRST_VIEWER))
+                                .count()
+                        / 16)
+                .as("bids a second, of 850 that the origin could afford if its link were clear")
+                .isLessThan(850 / 12);
 
         stage.transport.silentOrigins.clear();
-        watch(2);
-        assertThat(watch(3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
+        stage.lost = _ -> false;
+        watch(Stage.LIVE, 2);
+        assertThat(watch(Stage.LIVE, 3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
     }
 
     @Test
-    @ExpectedToFail(value = "only a live crowd rests after a silent origin", withExceptions = AssertionError.class)
-    void viewersOfAFilmThatNoBoxHasDialItNoMoreOftenThanTheyAsk() {
-        stage.catalog = Stage.ladder(200);
-        stage.shard(SHARD_A);
-        stage.origin(4_000_000);
-        Home viewer = stage.viewer(FIRST_VIEWER);
-        stage.transport.silentOrigins.add(Stage.ORIGIN);
-        stage.runMs(2_000);
-        for (; sequence < 15; sequence++) {
-            Ending.request(viewer, SegmentKey.of(0, 0, sequence));
-            stage.runMs(4_000);
-        }
+    void aViewerThatIsServedKeepsItsTurnWhileACrowdIsKeptWaiting() {
+        start(SMALL_SHARE, 0, 120);
+        stage.transport.silentTo = (_, holder) -> holder > Stage.id(FIRST_VIEWER);
+        Ending.request(crowd.getFirst(), Stage.LOW + sequence++);
+        stage.runMs(4_000);
+        stage.lost = datagram -> datagram.type() == KnockDecoder.TEMPLATE_ID
+                && datagram.from() == Stage.address(FIRST_VIEWER);
 
-        assertThat(stage.transport.transfers).hasSizeBetween(1, sequence);
+        List<Ending> endings = watch(Stage.LOW, 5);
+
+        assertThat(IntStream.range(0, 5).mapToObj(nth -> endings.get(nth * crowd.size())))
+                .flatMap(ending -> ending.ends)
+                .containsOnly("PLAYED");
     }
 
-    private List<Ending> watch(int segments) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inALargeCalmFleetAViewerGetsItsTurnWithItsPassOrFromTheShardThatIsLeft(boolean isOneDead) {
+        start(SMALL_SHARE, 0, 120);
+        stage.transport.silentOrigins.add(Stage.ORIGIN);
+        watch(Stage.LOW, 1);
+        crowd.forEach(home -> home.abandon(Stage.LOW));
+        IntStream.range(0, crowd.size()).forEach(nth -> stage.stop(Stage.address(FIRST_VIEWER + nth)));
+        stage.transport.silentOrigins.clear();
+        stage.runMs(5_000);
+        if (isOneDead) {
+            stage.stop(SHARD_A);
+        }
+        stage.sent.clear();
+
+        Ending ending = Ending.request(stage.viewer(1), Stage.LOW);
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(stage.sent(KnockDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    private void start(long shareBytesPerS, int boxes, int viewers) {
+        stage.catalog = Stage.ladder(200);
+        stage.shard(SHARD_A);
+        stage.shard(SHARD_B);
+        stage.lend(boxes, 2);
+        stage.transport.script = Scripted::flow;
+        origin = stage.origin(shareBytesPerS);
+        crowd = IntStream.range(FIRST_VIEWER, FIRST_VIEWER + viewers)
+                .mapToObj(stage::viewer)
+                .toList();
+        stage.runMs(2_000);
+    }
+
+    private List<Ending> watch(long first, int segments) {
         List<Ending> endings = new ArrayList<>();
         for (int left = segments; left > 0; left--, sequence++) {
             origin.onPublished(SegmentKey.of(1, 0, sequence));
             origin.onPublished(SegmentKey.of(1, 1, sequence));
-            crowd.forEach(home -> endings.add(Ending.request(home, Stage.LIVE + sequence)));
+            crowd.forEach(home -> endings.add(Ending.request(home, first + sequence)));
             stage.runMs(4_000);
         }
         return endings;

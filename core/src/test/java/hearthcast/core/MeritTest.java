@@ -142,21 +142,6 @@ class MeritTest {
     }
 
     @Test
-    void aViewerThatOriginsKeepTurningAwayBidsSeldomAndIsServedSoonAfterTheyHaveRoom() {
-        start(MeritTest::oneRung, 0);
-        stage.transport.script = transfer -> transfer.finish(Transfer.End.BROKEN);
-        Home viewer = stage.viewer(VIEWER);
-        viewer.readAhead(24_000_000);
-        play(viewer, 0, 3);
-        stage.transport.transfers.clear();
-        play(viewer, 3, 8);
-        assertThat(stage.transport.transfers.size() / 20.0).as("bids a second").isBetween(0.5, 3.0);
-
-        stage.transport.script = Scripted::flow;
-        assertThat(play(viewer, 8, 9).ends).containsExactly("PLAYED");
-    }
-
-    @Test
     void aHomeDoesNotCallItsLineThinBecauseItsOnlySourceIsSlow() {
         start(tracks -> tracks, 0);
         stage.transport.script = transfer -> transfer.flow(700_000);

@@ -162,7 +162,7 @@ final class OriginTurns {
     }
 
     private boolean takeStanding(long nowUs) {
-        long lapsedUs = nowUs - Math.min(STANDING_LIFE_US, (long) MOST_HELD * spacingUs);
+        long lapsedUs = nowUs - Math.clamp((long) MOST_HELD * spacingUs, AMPLE_SPACING_US, STANDING_LIFE_US);
         standingUs += Math.max(0, Math.ceilDiv(lapsedUs - standingUs, spacingUs)) * spacingUs;
         boolean hasCome = standingUs <= nowUs;
         standingUs += hasCome ? spacingUs : 0;

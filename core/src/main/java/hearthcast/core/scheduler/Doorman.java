@@ -18,7 +18,7 @@ final class Doorman {
     /** A home that plays makes about one fresh ask in this time. */
     private static final double COUNTED_US = 50_000_000;
 
-    private static final int LEAST_SPACING_US = 250_000;
+    private static final int LEAST_SPACING_US = 50_000;
 
     private final ServerLink link;
     private final Roster roster;

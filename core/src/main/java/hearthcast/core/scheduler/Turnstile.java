@@ -91,10 +91,12 @@ final class Turnstile {
         return isGiven;
     }
 
-    /** Returns how long one that was refused should wait. */
+    /** Returns how long one that was refused should wait. Lesser needs wait at least as long. */
     int queue(Need need, long nowUs) {
         long waitUs = Math.min(LONGEST_WAIT_US, queuedUs(need, nowUs) + (long) (1e6 / (KNOCKS_PER_TURN * perS())));
-        queuedUntilUs[need.value()] = nowUs + waitUs;
+        for (int each = 0; each <= need.value(); each++) {
+            queuedUntilUs[each] = Math.max(queuedUntilUs[each], nowUs + waitUs);
+        }
         return (int) Math.max(LEAST_WAIT_US, waitUs);
     }
 
