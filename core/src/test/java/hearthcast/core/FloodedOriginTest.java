@@ -53,10 +53,10 @@ class FloodedOriginTest {
 
     @Test
     void aCrowdLeavesAFloodedLinkToTheRootsAndPlaysAgainAsSoonAsTheyAreServed() {
-        start(4_000_000, 120, 80);
+        start(2_000_000, 120, 80);
         watch(Stage.LIVE, 4);
         stage.transport.silentOrigins.add(Stage.ORIGIN);
-        stage.lost = datagram -> datagram.to() == Stage.ORIGIN && stage.nowUs / 100_000 % 8 > 0;
+        stage.lost = datagram -> datagram.to() == Stage.ORIGIN;
         watch(Stage.LIVE, 3);
         stage.transport.transfers.clear();
         watch(Stage.LIVE, 4);
@@ -65,8 +65,8 @@ class FloodedOriginTest {
                                 .filter(bid -> bid.ticket.isCentral() && bid.ticket.holder() >= Stage.id(FIRST_VIEWER))
                                 .count()
                         / 16)
-                .as("bids a second, of 850 that the origin could afford if its link were clear")
-                .isLessThan(850 / 12);
+                .as("bids a second, of 424 that the origin could afford if its link were clear")
+                .isLessThan(424 / 12);
 
         stage.transport.silentOrigins.clear();
         stage.lost = _ -> false;

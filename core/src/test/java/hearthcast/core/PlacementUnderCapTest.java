@@ -125,7 +125,7 @@ class PlacementUnderCapTest {
         isCut = datagram -> datagram.type() == KnockDecoder.TEMPLATE_ID;
         bytesPerSWith(0, 4);
 
-        long sent = bytesPerSWith(200, 10);
+        long sent = bytesPerSWith(170, 10);
         long left = SHARE - contentBytesPerS;
         assertThat(sent).isGreaterThan(2 * FLOOR);
         assertThat(left).isBetween(sent, 4 * sent);

@@ -19,6 +19,9 @@ final class Turnstile {
 
     private static final double LEAST_PACE = 1.0 / 16;
 
+    /** That is if more than this share of turns came to nothing. Among thousands, some always do. */
+    private static final double UNHEARD_SHARE = 0.25;
+
     /** A pace that is not needed is forgotten over about fifty polls. */
     private static final double FADING = 0.98;
 
@@ -41,7 +44,8 @@ final class Turnstile {
     private double mostPace;
     private double pace = 1;
     private boolean ranShort;
-    private boolean wasUnheard;
+    private int given;
+    private int unheard;
 
     Turnstile(long nowUs) {
         turns = new TokenBucket(nowUs - 1_000_000);
@@ -62,18 +66,19 @@ final class Turnstile {
      */
     void onPoll(boolean isLate) {
         if (isLate) {
-            pace = wasUnheard ? pace / 2 : Math.max(Math.min(1, pace), pace / STEP);
+            pace = unheard > UNHEARD_SHARE * given ? pace / 2 : Math.max(Math.min(1, pace), pace / STEP);
         } else {
             pace = ranShort || pace < 1 ? pace * STEP : Math.max(1, pace * FADING);
         }
         pace = Math.clamp(pace, LEAST_PACE, mostPace);
         ranShort = false;
-        wasUnheard = false;
+        given = 0;
+        unheard = 0;
     }
 
     /** A home says that its last bid got no answer. */
     void onUnheard() {
-        wasUnheard = true;
+        unheard++;
     }
 
     /** How many standing turns a second all of the shard's homes may have together. */
@@ -87,6 +92,7 @@ final class Turnstile {
         turns.fill(perS(), saved, nowUs);
         boolean isGiven = (double) turns.bytes() > saved * (NEEDS - 1 - need.value()) / NEEDS;
         turns.charge(isGiven ? 1 : 0);
+        given += isGiven ? 1 : 0;
         ranShort |= !isGiven;
         return isGiven;
     }
