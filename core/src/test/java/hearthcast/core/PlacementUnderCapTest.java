@@ -2,7 +2,6 @@ package hearthcast.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hearthcast.protocol.message.KnockDecoder;
 import hearthcast.core.cap.Floors;
 import hearthcast.core.cap.Quota;
 import hearthcast.core.cap.Reservations;
@@ -121,16 +120,14 @@ class PlacementUnderCapTest {
     void whatAShardOf060TellsStillCountsAndTwiceWhileItIsSilent() {
         stage.shard(Stage.SHARD_A);
         startOriginThatHearsPollsOf060();
-        // Such a shard answers no knocks.
-        isCut = datagram -> datagram.type() == KnockDecoder.TEMPLATE_ID;
         bytesPerSWith(0, 4);
 
-        long sent = bytesPerSWith(170, 10);
+        long sent = bytesPerSWith(120, 10);
         long left = SHARE - contentBytesPerS;
         assertThat(sent).isGreaterThan(2 * FLOOR);
         assertThat(left).isBetween(sent, 4 * sent);
 
-        isCut = isCut.or(datagram -> datagram.to() == Stage.ORIGIN);
+        isCut = datagram -> datagram.to() == Stage.ORIGIN;
         bytesPerSWith(0, 3);
         assertThat(SHARE - contentBytesPerS).isGreaterThan(left * 3 / 2);
     }

@@ -79,7 +79,7 @@ final class OriginTurns {
     /**
      * Takes a turn, or else knocks for one if that is of use.
      *
-     * @param isUnheard whether the origin left the last bid unanswered
+     * @param isUnheard whether the origin left the last bid unanswered, which a shard should hear
      * @param waking is woken by the answer
      */
     boolean take(Need need, long origin, boolean isUnheard, Pools waking) {
@@ -89,7 +89,8 @@ final class OriginTurns {
             unanswered++;
             moveOn();
         }
-        if (spacingUs == 0 || takeHeld(now) || ((spacingUs <= AMPLE_SPACING_US || unanswered > 0) && takeStanding(now))) {
+        boolean mayStand = unanswered > 0 || (spacingUs <= AMPLE_SPACING_US && !isUnheard);
+        if (spacingUs == 0 || takeHeld(now) || (mayStand && takeStanding(now))) {
             return true;
         }
         if (now >= barredUntilUs[need.value()] && (knocking == null || need.value() > knocking.value())) {

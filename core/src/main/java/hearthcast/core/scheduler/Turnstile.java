@@ -22,7 +22,7 @@ final class Turnstile {
     /** That is if more than this share of turns came to nothing. Among thousands, some always do. */
     private static final double UNHEARD_SHARE = 0.25;
 
-    /** A pace that is not needed is forgotten over about fifty polls. */
+    /** Without cause, the pace returns to the opening one over about fifty polls. */
     private static final double FADING = 0.98;
 
     /** It saves up turns for this long, and at least so many. */
@@ -65,10 +65,12 @@ final class Turnstile {
      * @param isLate whether the origin's answer to the last poll was, or has not come
      */
     void onPoll(boolean isLate) {
-        if (isLate) {
-            pace = unheard > UNHEARD_SHARE * given ? pace / 2 : Math.max(Math.min(1, pace), pace / STEP);
-        } else {
+        if (!isLate) {
             pace = ranShort || pace < 1 ? pace * STEP : Math.max(1, pace * FADING);
+        } else if (unheard > UNHEARD_SHARE * given) {
+            pace /= 2;
+        } else {
+            pace = pace < 1 ? pace / FADING : Math.max(1, pace / STEP);
         }
         pace = Math.clamp(pace, LEAST_PACE, mostPace);
         ranShort = false;
