@@ -29,8 +29,9 @@ config = wait("the drill has a cluster", lambda: next(out.glob("drill/cluster/**
 port = wait("it names an origin", lambda: tomllib.loads(config.read_text()).get("origin"))[0]["port"]
 
 tc = lambda words: subprocess.run(["tc", *words.split()], check=True, capture_output=True, text=True).stdout
-tc("qdisc add dev lo root handle 1: prio bands 3 priomap" + " 0" * 16)
+tc("qdisc add dev lo root handle 1: htb")
 for band, end in (2, "dport"), (3, "sport"):
+    tc(f"class add dev lo parent 1: classid 1:{band} htb rate 1gbit quantum 60000")
     tc(f"qdisc add dev lo parent 1:{band} handle {band}: tbf rate 300kbit burst 70k limit 2m")
     tc(f"filter add dev lo parent 1: protocol ip u32 match ip {end} {port} 0xffff flowid 1:{band}")
 while drill.poll() is None:
