@@ -161,6 +161,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Running the schedulers at full scale](scale.md)
 - [Three storms on 100 and on 997 machines](many-machines.md)
 - [Where the time goes in the evening peak](where-time-goes.md)
+- [Turns: bounding what reaches an origin](turns.md)
 - [Homes that are short of CPU](short-of-cpu.md)
 - [Start-up time, and tests side by side](start-up.md)
 - [Tests that could fail by chance](steady-tests.md)

@@ -62,11 +62,11 @@ class FloodedOriginTest {
         watch(Stage.LIVE, 4);
 
         assertThat(stage.transport.transfers.stream()
-                                .filter(bid -> bid.ticket.isCentral() && bid.ticket.holder() >= Stage.id(FIRST_VIEWER))
+                                .filter(bid -> bid.ticket.isCentral())
                                 .count()
                         / 16)
-                .as("bids a second, of 424 that the origin could afford if its link were clear")
-                .isLessThan(424 / 12);
+                .as("bids a second with those of roots, of 424 that the origin could afford if its link were clear")
+                .isLessThan(424 / 8);
 
         stage.transport.silentOrigins.clear();
         stage.lost = _ -> false;

@@ -31,6 +31,8 @@ final class OriginTurns {
 
     private static final long LONGEST_KNOCK_US = 4_000_000;
 
+    private static final long ROOT_SPACING_US = 1_000_000;
+
     private final HomeLink link;
     private final Asker asker;
 
@@ -45,6 +47,7 @@ final class OriginTurns {
     /** When the next standing turn comes, or came. */
     private long standingUs;
 
+    private long rootUs = Times.LONG_AGO;
     private long shard;
     private @Nullable Need knocking;
     private long overdueUs;
@@ -103,6 +106,16 @@ final class OriginTurns {
             waking.alarm.wakeAt(overdueUs);
         }
         return false;
+    }
+
+    /**
+     * A root asks nobody: shards appoint only a few for each channel, and everybody else waits for those. While the origin is
+     * silent, one bid at a time finds out as much as one for each segment that it lacks.
+     */
+    boolean takeAsRoot(boolean isUnheard) {
+        boolean isTaken = !isUnheard || link.nowUs() >= rootUs;
+        rootUs = isUnheard && isTaken ? link.nowUs() + ROOT_SPACING_US : rootUs;
+        return isTaken;
     }
 
     /** Whether one who has just got no turn is not merely waiting for a shard's answer. */

@@ -14,10 +14,10 @@ final class Turnstile {
     /** From all shards together, before the origin's link has shown that it carries more. The cluster's carried five times this. */
     private static final double OPENING_PER_S = 1_000;
 
-    /** With each poll, the pace rises or falls by this factor. It halves if homes get no answer either, down to the least. */
+    /** With each poll, the pace rises or falls by this factor. It halves if homes get no answer either, down to so many turns. */
     private static final double STEP = 1.25;
 
-    private static final double LEAST_PACE = 1.0 / 16;
+    private static final double LEAST_PER_S = 16;
 
     /** That is if more than this share of turns came to nothing. Among thousands, some always do. */
     private static final double UNHEARD_SHARE = 0.25;
@@ -41,6 +41,7 @@ final class Turnstile {
     private final TokenBucket turns;
     private final long[] queuedUntilUs = new long[NEEDS];
     private double openingPerS;
+    private double leastPace;
     private double mostPace;
     private double pace = 1;
     private boolean ranShort;
@@ -56,6 +57,7 @@ final class Turnstile {
     void onTold(int bidsPerS, int shards) {
         double opening = Math.clamp(bidsPerS / 2.0, 1, OPENING_PER_S);
         openingPerS = opening / shards;
+        leastPace = Math.min(1, LEAST_PER_S / opening);
         mostPace = Math.max(1, bidsPerS / opening - 1);
     }
 
@@ -72,7 +74,7 @@ final class Turnstile {
         } else {
             pace = pace < 1 ? pace / FADING : Math.max(1, pace / STEP);
         }
-        pace = Math.clamp(pace, LEAST_PACE, mostPace);
+        pace = Math.clamp(pace, leastPace, mostPace);
         ranShort = false;
         given = 0;
         unheard = 0;
