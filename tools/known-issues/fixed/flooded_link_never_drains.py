@@ -39,7 +39,7 @@ while drill.poll() is None:
     say("packets so far, in and out:", [q["packets"] for q in links], "seconds queued:", [round(q["backlog"] / 37_500, 1) for q in links])
     time.sleep(5)
 report = json.loads((out / "report.json").read_text())
-say(json.loads((out / "load.json").read_text()).get("counters"))
+shutil.copy(out / "load.json", W / "logs"); shutil.copy(out / "series.csv", W / "logs"); shutil.copytree(out / "drill/logs", W / "logs/drill")
 say({key: report[key] for key in ("requests", "refused_per_100k", "downgraded_per_100k", "peak_origin_bids_per_request")})
 check(report["refused_per_100k"] < 500, "the crowd plays again from 30 s after the pause")
 done()

@@ -32,7 +32,8 @@ class FloodedOriginTest {
     private int sequence;
 
     @ParameterizedTest
-    @CsvSource({"40, silent", "160, silent", "160, full", "160, lacking", "160, one shard dead", "160, both shards dead"})
+    @CsvSource({"40, silent", "160, silent", "160, full", "160, lacking", "160, one shard dead", "160, both shards dead"
+    })
     void viewersOfAFilmThatNoBoxHasBidNoMoreThanItCanAffordHoweverManyTheyAre(int viewers, String trouble) {
         start(SMALL_SHARE, 0, viewers);
         switch (trouble) {
@@ -80,8 +81,8 @@ class FloodedOriginTest {
         stage.transport.silentTo = (_, holder) -> holder > Stage.id(FIRST_VIEWER);
         Ending.request(crowd.getFirst(), Stage.LOW + sequence++);
         stage.runMs(4_000);
-        stage.lost = datagram -> datagram.type() == KnockDecoder.TEMPLATE_ID
-                && datagram.from() == Stage.address(FIRST_VIEWER);
+        stage.lost = datagram ->
+                datagram.type() == KnockDecoder.TEMPLATE_ID && datagram.from() == Stage.address(FIRST_VIEWER);
 
         List<Ending> endings = watch(Stage.LOW, 5);
 

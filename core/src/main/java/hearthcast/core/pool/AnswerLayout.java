@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param shares the origins among which a viewer should spread its bids
  * @param ration null if the pass needs no turns
  */
-public record AnswerLayout(long origin, int shards, List<SmallShare> shares, @Nullable Ration ration) {
+public record AnswerLayout(
+        long origin,
+        int shards,
+        List<SmallShare> shares,
+        @Nullable Ration ration) {
     /** An origin whose share of the cap carries only a few viewers. */
     public record SmallShare(long origin, int bytesPerS) {}
 

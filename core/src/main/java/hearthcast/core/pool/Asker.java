@@ -1,9 +1,5 @@
 package hearthcast.core.pool;
 
-import hearthcast.protocol.message.TurnDecoder;
-import hearthcast.protocol.message.KnockEncoder;
-import hearthcast.protocol.message.Need;
-import java.util.function.Consumer;
 import hearthcast.core.catalog.Nonce;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
@@ -15,11 +11,14 @@ import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.AskEncoder;
+import hearthcast.protocol.message.KnockEncoder;
+import hearthcast.protocol.message.Need;
 import hearthcast.protocol.message.Outcome;
 import hearthcast.protocol.message.Outsiders;
 import hearthcast.protocol.message.ReportEncoder;
 import hearthcast.protocol.message.ReviewEncoder;
 import hearthcast.protocol.message.StaleDecoder;
+import hearthcast.protocol.message.TurnDecoder;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.Sizes;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 
 /**
  * A home's conversation with shards: asks out, answers in, reviews back, and what it learns about shards on the way.

@@ -27,7 +27,10 @@ final class OriginTurns {
     private static final long STANDING_LIFE_US = 8_000_000;
 
     /** Standing turns that are further apart are kept for when no shard answers. */
-    private static final int AMPLE_SPACING_US = 1_000_000;
+    private static final int AMPLE_SPACING_US = 250_000;
+
+    /** Those of this long can be saved up, however many they are. */
+    private static final long LEAST_SAVED_US = 1_000_000;
 
     private static final long LONGEST_KNOCK_US = 4_000_000;
 
@@ -176,7 +179,7 @@ final class OriginTurns {
     }
 
     private boolean takeStanding(long nowUs) {
-        long lapsedUs = nowUs - Math.clamp((long) MOST_HELD * spacingUs, AMPLE_SPACING_US, STANDING_LIFE_US);
+        long lapsedUs = nowUs - Math.clamp((long) MOST_HELD * spacingUs, LEAST_SAVED_US, STANDING_LIFE_US);
         standingUs += Math.max(0, Math.ceilDiv(lapsedUs - standingUs, spacingUs)) * spacingUs;
         boolean hasCome = standingUs <= nowUs;
         standingUs += hasCome ? spacingUs : 0;

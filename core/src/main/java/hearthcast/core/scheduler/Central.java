@@ -46,6 +46,7 @@ final class Central {
 
         long leastTripUs = Times.NEVER;
         long queuedUs;
+        long awaitedSinceUs = Times.NEVER;
 
         /** A bit for each shard of this region that it has not heard from. */
         long down;
@@ -195,6 +196,8 @@ final class Central {
             origin.spareBytesPerS = told.spareBytesPerS();
             origin.shards = Math.max(1, told.shards());
             origin.turnstile.onTold(tellsBids ? told.bidsPerS() : Turnstile.ASSUMED_BIDS_PER_S, origin.shards);
+            origin.turnstile.onPollAnswered(tripUs);
+            origin.awaitedSinceUs = Times.NEVER;
             origin.down = told.down();
             down = agreedDown(nowUs);
             unansweredSinceUs = Times.NEVER;
@@ -224,7 +227,8 @@ final class Central {
             origin.queuedUs = Math.max(
                     origin.queuedUs,
                     origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
-            origin.turnstile.onPoll(origin.queuedUs > QUEUED_US || origin.isSilent(nowUs));
+            origin.turnstile.onPoll(nowUs - Math.min(nowUs, origin.awaitedSinceUs));
+            origin.awaitedSinceUs = Math.min(nowUs, origin.awaitedSinceUs);
         }
         asks = 0;
         double sinceUs = (double) (nowUs - polledUs);

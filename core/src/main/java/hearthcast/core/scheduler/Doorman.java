@@ -1,7 +1,7 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.core.pool.AnswerLayout;
 import hearthcast.core.guard.RateCounter;
+import hearthcast.core.pool.AnswerLayout;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.message.KnockDecoder;
 import hearthcast.protocol.message.Need;

@@ -11,8 +11,19 @@ final class Turnstile {
     /** What an origin counts as having said until it is heard, and if it is of 0.6.0. */
     static final int ASSUMED_BIDS_PER_S = 4_000;
 
-    /** From all shards together, before the origin's link has shown that it carries more. The cluster's carried five times this. */
-    private static final double OPENING_PER_S = 1_000;
+    /** Until its link has shown that it carries more, shards give this share of what it says, or so many if it can afford that. */
+    private static final double OPENING_SHARE = 1.0 / 16;
+
+    private static final double OPENING_PER_S = 250;
+
+    /** Nobody can slow these while shards are dead. The links of a test cluster carried five times as many. */
+    private static final double MOST_STANDING_PER_S = 1_000;
+
+    /** An answer to a poll that takes this much longer than the quickest is late. The quickest drifts up, in case the way changes. */
+    private static final long LATE_US = 70_000;
+
+    private static final long DRIFT_US = 100;
+    private static final long UNKNOWN_TRIP_US = 500_000;
 
     /** With each poll, the pace rises or falls by this factor. It halves if homes get no answer either, down to so many turns. */
     private static final double STEP = 1.25;
@@ -41,6 +52,9 @@ final class Turnstile {
     private final TokenBucket turns;
     private final long[] queuedUntilUs = new long[NEEDS];
     private double openingPerS;
+    private double standingPerS;
+    private long quickestUs = UNKNOWN_TRIP_US;
+    private long tripUs;
     private double leastPace;
     private double mostPace;
     private double pace = 1;
@@ -55,19 +69,27 @@ final class Turnstile {
 
     /** Half of a small allowance is left for standing turns. */
     void onTold(int bidsPerS, int shards) {
-        double opening = Math.clamp(bidsPerS / 2.0, 1, OPENING_PER_S);
+        double half = Math.max(1, bidsPerS / 2.0);
+        double standing = Math.min(half, MOST_STANDING_PER_S);
+        double opening = Math.min(half, Math.max(OPENING_PER_S, OPENING_SHARE * bidsPerS));
+        standingPerS = standing / shards;
         openingPerS = opening / shards;
         leastPace = Math.min(1, LEAST_PER_S / opening);
-        mostPace = Math.max(1, bidsPerS / opening - 1);
+        mostPace = Math.max(1, (bidsPerS - standing) / opening);
+    }
+
+    void onPollAnswered(long afterUs) {
+        tripUs = afterUs;
+        quickestUs = Math.min(afterUs - DRIFT_US, quickestUs) + DRIFT_US;
     }
 
     /**
      * A late poll alone may be the shard's own queue, and homes can lie, so it takes both to go below the opening pace.
      *
-     * @param isLate whether the origin's answer to the last poll was, or has not come
+     * @param awaitedUs for how long the oldest poll since its last answer has had none
      */
-    void onPoll(boolean isLate) {
-        if (!isLate) {
+    void onPoll(long awaitedUs) {
+        if (Math.max(tripUs, awaitedUs) - quickestUs <= LATE_US) {
             pace = ranShort || pace < 1 ? pace * STEP : Math.max(1, pace * FADING);
         } else if (unheard > UNHEARD_SHARE * given) {
             pace /= 2;
@@ -87,7 +109,7 @@ final class Turnstile {
 
     /** How many standing turns a second all of the shard's homes may have together. */
     double standingPerS() {
-        return openingPerS * Math.min(1, pace);
+        return standingPerS * Math.min(1, pace);
     }
 
     /** Each need leaves a part of what is saved to the greater ones. */

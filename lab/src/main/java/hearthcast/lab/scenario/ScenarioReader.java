@@ -1,6 +1,5 @@
 package hearthcast.lab.scenario;
 
-import hearthcast.lab.scenario.Scenario.OriginLink;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.common.toml.Table;
 import hearthcast.core.box.Offer;
@@ -10,6 +9,7 @@ import hearthcast.lab.scenario.Scenario.Audience;
 import hearthcast.lab.scenario.Scenario.BoxClass;
 import hearthcast.lab.scenario.Scenario.Library;
 import hearthcast.lab.scenario.Scenario.Network;
+import hearthcast.lab.scenario.Scenario.OriginLink;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package hearthcast.protocol.wire;
 
-import hearthcast.protocol.message.TurnDecoder;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.CapacityDecoder;
@@ -19,6 +18,7 @@ import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.StaleDecoder;
 import hearthcast.protocol.message.Standing;
+import hearthcast.protocol.message.TurnDecoder;
 import hearthcast.protocol.message.UnshelveDecoder;
 import hearthcast.protocol.message.Verdict;
 import hearthcast.protocol.message.WelcomeDecoder;
