@@ -1,6 +1,7 @@
 package hearthcast.box.gateway;
 
 import hearthcast.box.gateway.OpenTitles.Found;
+import hearthcast.client.admin.HttpCaller;
 import hearthcast.client.index.Dom;
 import hearthcast.client.index.FallbackUrl;
 import hearthcast.client.index.TitleIndex;
@@ -11,10 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -22,8 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
 
@@ -34,6 +34,8 @@ import org.xml.sax.SAXException;
 final class FallbackMpds {
     private static final int MOST_BYTES = 2 << 20;
     private static final int MOST_KEPT = 4;
+    private static final int MOST_REDIRECTS = 4;
+    private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     /** ffmpeg reloads without a pause while it waits for a segment. */
@@ -51,7 +53,7 @@ final class FallbackMpds {
     private volatile long returnedByNs = System.nanoTime();
 
     /** Most homes never need one. */
-    private @Nullable HttpClient http;
+    private @Nullable HttpCaller http;
 
     /** The MPD, or a redirect for one of its files. Null for anything else, or if the fallback does not go on from the index. */
     @Nullable
@@ -114,8 +116,8 @@ final class FallbackMpds {
         Reading last = readings.get(source);
         if (last == null || (last.mpd.isDone() && System.nanoTime() - last.atNs > FRESH.toNanos())) {
             var mpd = CompletableFuture.completedFuture(source.url)
-                    .thenCompose(this::get)
-                    .thenApply(answer -> parse(answer, published))
+                    .thenCompose(url ->
+                            get(URI.create(url), published, MOST_REDIRECTS, System.nanoTime() + TIMEOUT.toNanos()))
                     .exceptionally(_ -> Optional.empty());
             last = new Reading(mpd, System.nanoTime());
             readings.putLast(source, last);
@@ -126,27 +128,38 @@ final class FallbackMpds {
         return last.mpd;
     }
 
-    private CompletableFuture<HttpResponse<byte[]>> get(String url) {
-        if (http == null) {
-            http = HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .followRedirects(HttpClient.Redirect.NORMAL)
-                    .build();
-        }
-        var answer = http.sendAsync(
-                HttpRequest.newBuilder(URI.create(url)).build(),
-                BodyHandlers.limiting(BodyHandlers.ofByteArray(), MOST_BYTES));
-        CompletableFuture.delayedExecutor(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> answer.cancel(true));
-        return answer;
+    /** Follows redirects, except out of TLS. */
+    private CompletableFuture<Optional<FallbackMpd>> get(URI uri, String published, int redirects, long endNs) {
+        return http().fetch(HttpCaller.Call.get(uri), MOST_BYTES, () -> {})
+                .orTimeout(endNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .thenComposeAsync(answer -> {
+                    URI next = REDIRECTS.contains(answer.status()) && answer.location() != null && redirects > 0
+                            ? uri.resolve(answer.location())
+                            : null;
+                    return next != null
+                                    && ("https".equalsIgnoreCase(next.getScheme())
+                                            || "http".equalsIgnoreCase(uri.getScheme()))
+                            ? get(next, published, redirects - 1, endNs)
+                            : CompletableFuture.completedFuture(parse(answer, uri, published));
+                });
     }
 
-    private static Optional<FallbackMpd> parse(HttpResponse<byte[]> answer, String published) {
+    private synchronized HttpCaller http() {
         try {
-            return answer.statusCode() != HttpResponseStatus.OK.code()
+            if (http == null) {
+                http = new HttpCaller(SSLContext.getDefault());
+            }
+            return http;
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Optional<FallbackMpd> parse(HttpCaller.Outcome<byte[]> answer, URI uri, String published) {
+        try {
+            return answer.status() != HttpResponseStatus.OK.code()
                     ? Optional.empty()
-                    : FallbackMpd.of(
-                            published, Dom.parse(new ByteArrayInputStream(answer.body())), answer.uri(), Instant.now());
+                    : FallbackMpd.of(published, Dom.parse(new ByteArrayInputStream(answer.body())), uri, Instant.now());
         } catch (SAXException | IOException _) {
             return Optional.empty();
         }

@@ -3,6 +3,8 @@ package hearthcast.client.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
+import hearthcast.client.admin.HttpCaller.Call;
+import hearthcast.client.admin.HttpCaller.Outcome;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.client.cluster.Rotation;
@@ -10,27 +12,25 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.common.io.Json;
 import hearthcast.common.tls.Tls;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +51,11 @@ public final class AdminClient implements AutoCloseable {
 
     /** A reply that keeps coming is given up after so many timeouts all the same. */
     private static final int MOST_EXTENSIONS = 30;
+
+    /** Starts a call, and tells the listener whenever some of its reply arrives. */
+    private interface Reading<T> {
+        Future<Outcome<T>> start(HttpCaller client, Call call, Runnable listener);
+    }
 
     private final Connections http;
     private final @Nullable TrustStore trust;
@@ -147,10 +152,11 @@ public final class AdminClient implements AutoCloseable {
 
     /** The timeout covers the whole exchange. */
     public byte[] send(URI uri, String method, byte[] body, int maxReplyBytes) throws IOException {
-        HttpResponse<byte[]> response =
-                exchange(uri, method, body, BodyHandlers.limiting(BodyHandlers.ofByteArray(), maxReplyBytes));
-        if (response.statusCode() >= 300) {
-            throw failure(uri, response.statusCode(), response.body());
+        Outcome<byte[]> response = exchange(
+                new Call(method, uri, Map.of(), body),
+                (client, call, listener) -> client.fetch(call, maxReplyBytes, listener));
+        if (response.status() >= 300) {
+            throw failure(uri, response.status(), response.body());
         }
         return response.body();
     }
@@ -158,10 +164,10 @@ public final class AdminClient implements AutoCloseable {
     /** For long replies: the timeout covers only the wait for the first byte. */
     public InputStream open(Server server, String path) throws IOException {
         URI uri = server.adminUri().resolve(path);
-        HttpResponse<InputStream> response = exchange(uri, "GET", new byte[0], BodyHandlers.ofInputStream());
-        if (response.statusCode() >= 300) {
+        Outcome<InputStream> response = exchange(Call.get(uri), (client, call, _) -> client.stream(call));
+        if (response.status() >= 300) {
             try (InputStream message = response.body()) {
-                throw failure(uri, response.statusCode(), message.readNBytes(MAX_MESSAGE_BYTES));
+                throw failure(uri, response.status(), message.readNBytes(MAX_MESSAGE_BYTES));
             }
         }
         return response.body();
@@ -173,25 +179,23 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** If either side distrusts the other's certificate, this node may have missed a rotation. A token, too, may have been replaced. */
-    private <T> HttpResponse<T> exchange(URI uri, String method, byte[] body, HttpResponse.BodyHandler<T> reader)
-            throws IOException {
+    private <T> Outcome<T> exchange(Call call, Reading<T> reader) throws IOException {
+        URI uri = call.uri();
         int known = trust == null ? 0 : trust.now().rotations().size();
         Set<String> shown = new HashSet<>();
         try {
-            HttpResponse<T> response;
+            Outcome<T> response;
             do {
                 String token = tokens == null ? "" : tokens.of(uri);
                 shown.add(token);
-                response = attempt(uri, method, body, token, reader);
-            } while (response.statusCode() == 401 && tokens != null && tokens.onRefused(uri, shown));
-            boolean isOutdated = response.statusCode() == 401
-                    && tokens == null
-                    && trust != null
-                    && learnsMoreThan(known, trust, uri);
-            return isOutdated ? exchange(uri, method, body, reader) : response;
+                response = attempt(call, token, reader);
+            } while (response.status() == 401 && tokens != null && tokens.onRefused(uri, shown));
+            boolean isOutdated =
+                    response.status() == 401 && tokens == null && trust != null && learnsMoreThan(known, trust, uri);
+            return isOutdated ? exchange(call, reader) : response;
         } catch (IOException e) {
             if (trust != null && e.getCause() instanceof SSLHandshakeException && learnsMoreThan(known, trust, uri)) {
-                return exchange(uri, method, body, reader);
+                return exchange(call, reader);
             }
             throw e;
         }
@@ -219,17 +223,22 @@ public final class AdminClient implements AutoCloseable {
         return store.now().rotations().size() > known;
     }
 
-    private <T> HttpResponse<T> attempt(
-            URI uri, String method, byte[] body, String token, HttpResponse.BodyHandler<T> reader) throws IOException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(uri).method(method, publisher(body));
-        Arrivals<T> arrivals = onArrival == null ? null : new Arrivals<>(reader, onArrival);
-        Future<HttpResponse<T>> response = http.send(request, token, arrivals != null ? arrivals : reader);
+    private <T> Outcome<T> attempt(Call call, String token, Reading<T> reader) throws IOException {
+        URI uri = call.uri();
+        AtomicBoolean hasNews = new AtomicBoolean();
+        Runnable listener = () -> {
+            if (onArrival != null) {
+                hasNews.set(true);
+                onArrival.run();
+            }
+        };
+        Future<Outcome<T>> response = http.send(call, token, (client, own) -> reader.start(client, own, listener));
         try {
             for (int left = MOST_EXTENSIONS; ; left--) {
                 try {
                     return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException e) {
-                    if (left == 0 || arrivals == null || !arrivals.takeAny()) {
+                    if (left == 0 || !hasNews.getAndSet(false)) {
                         throw e;
                     }
                 }
@@ -246,14 +255,6 @@ public final class AdminClient implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
-    }
-
-    /** {@code ofByteArray} would copy all of the body for each call, and an origin sends one body to every other. */
-    private static HttpRequest.BodyPublisher publisher(byte[] body) {
-        return body.length == 0
-                ? HttpRequest.BodyPublishers.noBody()
-                : HttpRequest.BodyPublishers.fromPublisher(
-                        HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)), body.length);
     }
 
     private static IOException failure(URI uri, int status, byte[] body) {

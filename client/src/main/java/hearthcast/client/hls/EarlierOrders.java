@@ -1,5 +1,6 @@
 package hearthcast.client.hls;
 
+import hearthcast.client.index.Dom;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.StatedStretch;
 import hearthcast.client.index.StatedStretch.Bytes;
@@ -12,9 +13,7 @@ import java.io.StringReader;
 import java.net.URI;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +25,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+import org.w3c.dom.Node;
+import org.xml.sax.InputSource;
+import org.xml.sax.SAXException;
 
 /**
  * Works out from a title's manifests what an index before the third format does not state. It knows a segment by its file's
@@ -301,13 +301,11 @@ final class EarlierOrders {
     }
 
     /** Adds a timeline's entry to those before it. One that repeats to the period's end leaves the count unknown. */
-    private static void addRun(Map<String, String> level, XMLStreamReader entry) {
-        String repeats = Objects.requireNonNullElse(entry.getAttributeValue(null, "r"), "0");
-        String from = Objects.requireNonNullElse(entry.getAttributeValue(null, "t"), level.getOrDefault(UNTIL, ""));
+    private static void addRun(Map<String, String> level, Element entry) {
+        String repeats = Objects.requireNonNullElse(attribute(entry, "r"), "0");
+        String from = Objects.requireNonNullElse(attribute(entry, "t"), level.getOrDefault(UNTIL, ""));
         long count = 1 + number(repeats);
-        level.put(
-                UNTIL,
-                Long.toString(number(from) + count * number(Objects.toString(entry.getAttributeValue(null, "d")))));
+        level.put(UNTIL, Long.toString(number(from) + count * number(Objects.toString(attribute(entry, "d")))));
         level.merge(
                 COUNT,
                 "",
@@ -355,72 +353,73 @@ final class EarlierOrders {
         return isListed && !isNamed ? Place.NONE : Place.startOf(file);
     }
 
-    /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
     private static Periods readMpd(String path, String text) throws IOException {
-        XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
-        parsers.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        // The JDK counts each &amp; against these.
-        parsers.setProperty("jdk.xml.maxGeneralEntitySizeLimit", "0");
-        parsers.setProperty("jdk.xml.totalEntitySizeLimit", "0");
-        Deque<Map<String, String>> levels = new ArrayDeque<>(List.of(new HashMap<>(Map.of("base", path))));
-        List<Times> periods = new ArrayList<>();
-        List<Supplier<Series>> all = new ArrayList<>();
-        Map<String, Set<Integer>> listers = new HashMap<>();
-        Set<String> listed = new HashSet<>();
-        boolean repeats = false;
-        boolean isFirstRun = false;
         try {
-            XMLStreamReader xml = parsers.createXMLStreamReader(new StringReader(text));
-            while (xml.hasNext()) {
-                xml.next();
-                String name = xml.hasName() ? xml.getLocalName() : "";
-                boolean isLevel = name.matches("Period|AdaptationSet|Representation");
-                if (xml.isEndElement() && isLevel) {
-                    Map<String, String> one = levels.pop();
-                    if (name.equals("Representation")) {
-                        int period = periods.size() - 1;
-                        all.add(() -> series(one, lengthMs(periods, period)));
-                    }
-                } else if (xml.isStartElement() && name.equals("SegmentTimeline")) {
-                    isFirstRun = true;
-                    levels.getFirst().putAll(Map.of(COUNT, "0", UNTIL, "0"));
-                } else if (xml.isStartElement() && name.equals("S")) {
-                    if (isFirstRun) {
-                        levels.getFirst().put("t", Objects.requireNonNullElse(xml.getAttributeValue(null, "t"), "0"));
-                    }
-                    addRun(levels.getFirst(), xml);
-                    isFirstRun = false;
-                } else if (xml.isStartElement() && name.equals("BaseURL")) {
-                    levels.getFirst().merge("base", xml.getElementText().strip(), EarlierOrders::resolve);
-                } else if (xml.isStartElement()
-                        && (isLevel || name.matches("SegmentTemplate|SegmentURL|Initialization"))) {
-                    if (isLevel) {
-                        levels.push(new HashMap<>(levels.getFirst()));
-                    }
-                    String media = xml.getAttributeValue(null, "media");
-                    if (name.equals("Period")) {
-                        periods.add(new Times(
-                                millis(xml.getAttributeValue(null, "start")),
-                                millis(xml.getAttributeValue(null, "duration"))));
-                    } else if (name.equals("SegmentURL")) {
-                        String file = resolve(levels.getFirst().getOrDefault("base", ""), Objects.toString(media, ""));
-                        listers.computeIfAbsent(file, _ -> new HashSet<>()).add(all.size());
-                        repeats |= !listed.add(xml.getAttributeValue(null, "mediaRange") + " " + file);
-                    } else if (name.equals("SegmentTemplate") && media != null) {
-                        repeats |= !COUNTER.matcher(media).find();
-                    }
-                    // A list's first segment stands for its template.
-                    boolean isLater =
-                            name.equals("SegmentURL") && levels.getFirst().containsKey("media");
-                    for (int at = 0; at < xml.getAttributeCount() && !isLater; at++) {
-                        levels.getFirst().put(xml.getAttributeLocalName(at), xml.getAttributeValue(at));
-                    }
-                }
-            }
-            return new Periods(all.stream().map(Supplier::get).toList(), listers, repeats);
-        } catch (XMLStreamException e) {
+            MpdWalk walk = new MpdWalk();
+            walk.visit(Dom.parse(new InputSource(new StringReader(text))), new HashMap<>(Map.of("base", path)));
+            return new Periods(walk.all.stream().map(Supplier::get).toList(), walk.listers, walk.repeats);
+        } catch (SAXException e) {
             throw new IOException(path + " cannot be read", e);
         }
+    }
+
+    /** Each level of an MPD starts with what it inherits, and a representation has all of it by its end. */
+    private static final class MpdWalk {
+        private final List<Times> periods = new ArrayList<>();
+        private final List<Supplier<Series>> all = new ArrayList<>();
+        private final Map<String, Set<Integer>> listers = new HashMap<>();
+        private final Set<String> listed = new HashSet<>();
+        private boolean repeats;
+        private boolean isFirstRun;
+
+        void visit(Element element, Map<String, String> above) {
+            String name = Dom.name(element);
+            boolean isLevel = name.matches("Period|AdaptationSet|Representation");
+            Map<String, String> level = isLevel ? new HashMap<>(above) : above;
+            if (name.equals("SegmentTimeline")) {
+                isFirstRun = true;
+                level.putAll(Map.of(COUNT, "0", UNTIL, "0"));
+            } else if (name.equals("S")) {
+                if (isFirstRun) {
+                    level.put("t", Objects.requireNonNullElse(attribute(element, "t"), "0"));
+                }
+                addRun(level, element);
+                isFirstRun = false;
+            } else if (name.equals("BaseURL")) {
+                level.merge("base", element.getTextContent().strip(), EarlierOrders::resolve);
+            } else if (isLevel || name.matches("SegmentTemplate|SegmentURL|Initialization")) {
+                takeAttributes(element, level);
+            }
+            Dom.children(element).forEach(child -> visit(child, level));
+            if (name.equals("Representation")) {
+                int period = periods.size() - 1;
+                all.add(() -> series(level, lengthMs(periods, period)));
+            }
+        }
+
+        private void takeAttributes(Element element, Map<String, String> level) {
+            String name = Dom.name(element);
+            String media = attribute(element, "media");
+            if (name.equals("Period")) {
+                periods.add(new Times(millis(attribute(element, "start")), millis(attribute(element, "duration"))));
+            } else if (name.equals("SegmentURL")) {
+                String file = resolve(level.getOrDefault("base", ""), Objects.toString(media, ""));
+                listers.computeIfAbsent(file, _ -> new HashSet<>()).add(all.size());
+                repeats |= !listed.add(attribute(element, "mediaRange") + " " + file);
+            } else if (name.equals("SegmentTemplate") && media != null) {
+                repeats |= !COUNTER.matcher(media).find();
+            }
+            // A list's first segment stands for its template.
+            boolean isLater = name.equals("SegmentURL") && level.containsKey("media");
+            for (int at = 0; at < element.getAttributes().getLength() && !isLater; at++) {
+                Node one = element.getAttributes().item(at);
+                level.put(one.getNodeName(), one.getNodeValue());
+            }
+        }
+    }
+
+    private static @Nullable String attribute(Element element, String name) {
+        return element.hasAttribute(name) ? element.getAttribute(name) : null;
     }
 
     /** A NUL stands for a segment's number or time. */

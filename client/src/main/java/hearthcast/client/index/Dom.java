@@ -19,6 +19,7 @@ import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
+import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
 
@@ -32,8 +33,12 @@ public final class Dom {
 
     private Dom() {}
 
-    /** A document type is refused, so that no entity can name a file or a host. */
     public static Element parse(InputStream in) throws SAXException, IOException {
+        return parse(new InputSource(in));
+    }
+
+    /** A document type is refused, so that no entity can name a file or a host. */
+    public static Element parse(InputSource in) throws SAXException, IOException {
         try {
             DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
             factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);

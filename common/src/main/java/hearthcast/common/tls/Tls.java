@@ -9,27 +9,22 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Collections;
-import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
-import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One side of a TLS connection. A peer is trusted if the cluster's own authority certified it, at whatever address:
@@ -53,8 +48,8 @@ public final class Tls {
     /** Checks servers and shows no certificate of its own. */
     public static Tls anonymous(List<byte[]> authorities) {
         try {
-            return of(showing(emptyStore()), authorities);
-        } catch (GeneralSecurityException | IOException e) {
+            return of(showing(null), authorities);
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
     }
@@ -62,8 +57,8 @@ public final class Tls {
     /** Checks nothing and shows nothing, so it is worth no more than plain HTTP. Only for fetching what is public and signed. */
     public static Tls unchecked() {
         try {
-            return new Tls(showing(emptyStore()), new AnyServer());
-        } catch (GeneralSecurityException | IOException e) {
+            return new Tls(showing(null), new AnyServer());
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
     }
@@ -144,24 +139,18 @@ public final class Tls {
         }
     }
 
-    private static KeyManager showing(KeyStore own) throws GeneralSecurityException {
-        KeyManagerFactory shown = KeyManagerFactory.getInstance("SunX509");
+    private static KeyManager showing(@Nullable KeyStore own) throws GeneralSecurityException {
+        KeyManagerFactory shown = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         shown.init(own, NO_PASSWORD);
         return shown.getKeyManagers()[0];
     }
 
-    private static Tls of(KeyManager own, List<byte[]> authorities) throws GeneralSecurityException, IOException {
-        KeyStore trusted = emptyStore();
-        for (byte[] authority : authorities) {
-            trusted.setCertificateEntry("authority " + trusted.size(), certificate(authority));
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        PKIXBuilderParameters rules = new PKIXBuilderParameters(trusted, null);
-        rules.setRevocationEnabled(false);
-        // Certificates never expire, so a date could only shut out a box that has no clock battery.
-        rules.setDate(Date.from(Authority.VALID_FROM));
-        trust.init(new CertPathTrustManagerParameters(rules));
-        return new Tls(own, new AnyAddress((X509TrustManager) trust.getTrustManagers()[0]));
+    private static Tls of(KeyManager own, List<byte[]> authorities) throws GeneralSecurityException {
+        return new Tls(
+                own,
+                new AnyAddress(authorities.stream()
+                        .map(one -> (X509Certificate) certificate(one))
+                        .toList()));
     }
 
     /** Only ever in memory, where the password hashing of PKCS#12 would just slow every start. */
@@ -176,54 +165,6 @@ public final class Tls {
             return CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(encoded));
         } catch (CertificateException e) {
             throw new IllegalArgumentException("not a certificate", e);
-        }
-    }
-
-    /** Validates the chain in full and leaves out only the comparison of host names. */
-    private static final class AnyAddress extends X509ExtendedTrustManager {
-        private final X509TrustManager chains;
-
-        AnyAddress(X509TrustManager chains) {
-            this.chains = chains;
-        }
-
-        @Override
-        public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-            chains.checkClientTrusted(chain, type);
-        }
-
-        @Override
-        public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
-                throws CertificateException {
-            chains.checkClientTrusted(chain, type);
-        }
-
-        @Override
-        public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
-                throws CertificateException {
-            chains.checkClientTrusted(chain, type);
-        }
-
-        @Override
-        public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-            chains.checkServerTrusted(chain, type);
-        }
-
-        @Override
-        public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
-                throws CertificateException {
-            chains.checkServerTrusted(chain, type);
-        }
-
-        @Override
-        public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
-                throws CertificateException {
-            chains.checkServerTrusted(chain, type);
-        }
-
-        @Override
-        public X509Certificate[] getAcceptedIssuers() {
-            return chains.getAcceptedIssuers();
         }
     }
 }

@@ -8,10 +8,10 @@ import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.AdmissionKeys;
 import hearthcast.client.enrolment.Papers;
+import hearthcast.transport.media.Signer;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.interfaces.EdECPrivateKey;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -94,7 +94,6 @@ final class ReturnPasses {
     }
 
     static SecretKey secret(ClusterDir cluster, Trust.Numbered key) {
-        EdECPrivateKey signing = (EdECPrivateKey) cluster.keys().signingKey(KeyKind.DIRECTORY, key);
-        return new SecretKeySpec(signing.getBytes().orElseThrow(), ALGORITHM);
+        return new SecretKeySpec(Signer.seedOf(cluster.keys().signingKey(KeyKind.DIRECTORY, key)), ALGORITHM);
     }
 }

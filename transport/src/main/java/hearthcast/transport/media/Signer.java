@@ -5,7 +5,7 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.protocol.transfer.Segment;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
-import java.security.interfaces.EdECPrivateKey;
+import java.util.Arrays;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** The publisher's Ed25519 key. Thread-safe; the same segment always gets the same manifest. */
@@ -22,7 +22,13 @@ public final class Signer {
     }
 
     public static Signer of(PrivateKey ed25519) {
-        return new Signer(((EdECPrivateKey) ed25519).getBytes().orElseThrow());
+        return new Signer(seedOf(ed25519));
+    }
+
+    /** It ends the key's encoding (RFC 8410). */
+    public static byte[] seedOf(PrivateKey ed25519) {
+        byte[] encoded = ed25519.getEncoded();
+        return Arrays.copyOfRange(encoded, encoded.length - Ed25519.SECRET_KEY_SIZE, encoded.length);
     }
 
     public static byte[] newSeed() {
