@@ -5,6 +5,7 @@ import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Server;
 import hearthcast.common.process.Health;
+import hearthcast.transport.net.NativeCalls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public static AdminServer start(ClusterDir cluster, Server me) throws IOException {
+        NativeCalls.requireForServer();
         Listener secure = Listener.tls(me.listenPrivatelyAt(me.adminPort()), cluster.tls(), cluster.adminHashes());
         try {
             AdminServer admin = new AdminServer(Listener.plain(me.listenPrivatelyAt(me.metricsPort())), secure);

@@ -36,7 +36,7 @@ public interface DatagramSocket extends Sender, AutoCloseable {
         return loop.call(() -> {
             try {
                 return loop.isEpoll()
-                        ? new BatchingSocket(loop, address, shared)
+                        ? NativeCalls.get().bind(loop, address, shared)
                         : new PortableSocket(loop, address, shared);
             } catch (IOException e) {
                 throw new BadInput("cannot listen on UDP " + Address.format(address) + ": " + e.getMessage(), e);

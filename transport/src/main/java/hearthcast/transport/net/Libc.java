@@ -1,5 +1,6 @@
 package hearthcast.transport.net;
 
+import static hearthcast.transport.net.ForeignCalls.link;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -129,10 +130,5 @@ final class Libc {
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 }

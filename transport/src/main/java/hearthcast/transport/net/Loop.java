@@ -5,10 +5,6 @@ import hearthcast.protocol.Address;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -16,6 +12,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +57,10 @@ public final class Loop implements Executor, AutoCloseable {
     }
 
     public Loop(String name, Consumer<Throwable> onFailure) {
-        this(name, onFailure, Epoll.isAvailable());
+        this(
+                name,
+                onFailure,
+                NativeCalls.find().filter(calls -> calls.whyNoEpoll() == null).isPresent());
     }
 
     Loop(String name, Consumer<Throwable> onFailure, boolean epoll) {
@@ -69,7 +69,7 @@ public final class Loop implements Executor, AutoCloseable {
         this.group = new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(name, true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                epoll ? NativeCalls.get().ioHandlers() : NioIoHandler.newFactory());
         this.thread = group.next();
         execute(this::forgetIdleHosts);
     }
@@ -131,11 +131,11 @@ public final class Loop implements Executor, AutoCloseable {
 
     /** On Linux the cap rests on seeing what waits in each socket, which only the native transport can. */
     public void requireSocketQueues() {
-        if (!epoll && System.getProperty("os.name").equals("Linux")) {
+        if (!epoll && NativeCalls.IS_LINUX) {
             throw new BadInput(
                     "cannot load Netty's epoll library, without which an origin cannot keep to the cap. Start it with"
                             + " bin/hearthcast, from a folder that is not mounted noexec, on x86-64 or ARM64",
-                    Epoll.unavailabilityCause());
+                    Objects.requireNonNullElseGet(NativeCalls.get().whyNoEpoll(), UnsupportedOperationException::new));
         }
     }
 
@@ -200,10 +200,10 @@ public final class Loop implements Executor, AutoCloseable {
     }
 
     SocketChannel newConnection() {
-        return epoll ? new EpollSocketChannel() : new NioSocketChannel();
+        return epoll ? NativeCalls.get().newConnection() : new NioSocketChannel();
     }
 
     ServerSocketChannel newListener() {
-        return epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        return epoll ? NativeCalls.get().newListener() : new NioServerSocketChannel();
     }
 }

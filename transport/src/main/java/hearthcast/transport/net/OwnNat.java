@@ -40,7 +40,11 @@ public final class OwnNat implements Sender, AutoCloseable {
     private @Nullable RouterCount counting;
 
     public OwnNat(Loop loop, DatagramSocket socket, Supplier<List<Long>> own) {
-        this(loop::after, socket, own, loop.isEpoll() ? RouterCount::towards : _ -> RouterCount.unanswered());
+        this(
+                loop::after,
+                socket,
+                own,
+                loop.isEpoll() ? NativeCalls.get()::countRouters : _ -> RouterCount.unanswered());
     }
 
     OwnNat(Later later, DatagramSocket socket, Supplier<List<Long>> own, LongFunction<RouterCount> counter) {

@@ -73,7 +73,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
         writtenBytes += length;
         // Straight from the array, which spares a copy. Netty waits for room for the rest, and finds any error.
         int sent = channel instanceof UnixChannel unix && queuedBytes() == 0
-                ? Libc.send(unix.fd().intValue(), bytes, length)
+                ? NativeCalls.get().send(unix.fd().intValue(), bytes, length)
                 : 0;
         if (sent < length) {
             ByteBuf rest = channel.alloc().ioBuffer(length - sent).writeBytes(bytes, sent, length - sent);
@@ -85,7 +85,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
     long unsentBytes() {
         return queuedBytes()
                 + (channel.isOpen() && channel instanceof UnixChannel unix
-                        ? Libc.unsentBytes(unix.fd().intValue())
+                        ? NativeCalls.get().unsentBytes(unix.fd().intValue())
                         : 0);
     }
 
@@ -95,7 +95,7 @@ abstract class PacketConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         boolean isIpv6 =
                 channel.remoteAddress() instanceof InetSocketAddress to && to.getAddress() instanceof Inet6Address;
-        return Libc.tcpCounts(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
+        return NativeCalls.get().tcpCounts(unix.fd().intValue(), isIpv6 ? IPV6_HEADER_BYTES : IPV4_HEADER_BYTES);
     }
 
     final long writtenBytes() {

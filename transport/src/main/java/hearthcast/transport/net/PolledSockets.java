@@ -27,7 +27,7 @@ public final class PolledSockets implements AutoCloseable {
     private static final int REVENTS = 6;
     private static final short POLLIN = 1;
     private static final MethodHandle POLL =
-            Libc.link("poll", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+            ForeignCalls.link("poll", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private final List<Socket> sockets = new ArrayList<>();
     private final long[] addresses;
