@@ -19,6 +19,7 @@
     <module>origin</module>
     <module>publisher</module>
     <module>box</module>
+    <module>backport</module>
     <module>lab</module>
     <module>app</module>
     <module>suite</module>

@@ -97,6 +97,13 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Only so that it is built with the rest. -->
+    <dependency>
+      <groupId>hearthcast</groupId>
+      <artifactId>hearthcast-backport</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

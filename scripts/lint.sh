@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-shellcheck hearthcast .ci/run scripts/*.sh packaging/bin/hearthcast
+shellcheck hearthcast .ci/run scripts/*.sh tools/devices/*.sh packaging/bin/hearthcast
 # Classes from an earlier run must not pass for checked.
 rm -rf ./*/target/lint
 exec mvn -B -ntp -Dstyle.color=never -T 2 -Plint -Dbuild.folder=target/lint spotless:check test-compile

@@ -1,35 +1,71 @@
 #!/usr/bin/env bash
 # Packs a build, and prints the archive's path. `./hearthcast release` calls it.
-# Usage: make-release.sh BUILD all|box|library OUT
+# Usage: make-release.sh BUILD OPTION..., with the options of `hearthcast release`
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 build=$1
-kind=$2
-out=$3
-if ! { mkdir -p -- "$out" && [[ -w $out ]]; } 2>/dev/null; then
-  echo "hearthcast: cannot write to the folder $out" >&2
+shift
+
+fail() {
+  echo "hearthcast: $1" >&2
   exit 2
-fi
+}
+
+kind=all arch='' jdk='' out=''
+while (($#)); do
+  case $kind:$1 in
+    all:--box | all:--library | all:--android) kind=${1#--} ;;
+    *:--arch=* | *:--jdk=*) set -- "$1" "${1%%=*}" "${1#*=}" "${@:2}" ;;
+    *:--arch | *:--jdk)
+      [[ ${2:-} ]] || fail "$1 needs a value"
+      declare "${1#--}=$2"
+      shift
+      ;;
+    *)
+      [[ -z $out && $1 != -* ]] || fail "release does not take '$1' here; see release --help"
+      out=$1
+      ;;
+  esac
+  shift
+done
+[[ -z $arch || $kind == box ]] || fail "--arch goes with --box"
+[[ $arch =~ ^(arm64|arm32)?$ ]] || fail "--arch must be arm64 or arm32"
+[[ -z $jdk || $arch == arm64 ]] || fail "--jdk goes with --arch arm64"
+[[ -z $jdk ]] || { [[ -d $jdk/jmods ]] && grep -qs '^OS_ARCH="aarch64"' "$jdk/release"; } ||
+  fail "$jdk is not a JDK for 64-bit ARM with a jmods folder"
+out=${out:-$root/target}
+{ mkdir -p -- "$out" && [[ -w $out ]]; } 2>/dev/null || fail "cannot write to the folder $out"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 version=$("$build/bin/hearthcast" --version | cut -d ' ' -f 2)
 platform=$(uname -s | tr '[:upper:]' '[:lower:]')-$(uname -m)
+[[ -z $arch ]] || platform=linux-$arch
 case $kind in
   all) name=hearthcast-$version-$platform ;;
   box) name=hearthcast-box-$version-$platform ;;
-  library) name=hearthcast-library-$version ;;
+  library | android) name=hearthcast-$kind-$version ;;
 esac
 home=$work/$name
 mkdir "$home"
 cp "$root"/{LICENSE,NOTICE} "$home"
 
-# The launcher, and a Java runtime for this kind of machine. Arguments go to jlink.
-add_runtime() {
+add_launcher() {
   mkdir "$home/jvm"
-  cp -R "$root/packaging/bin" "$build/native" "$home"
+  cp -R "$root/packaging/bin" "$home"
   cp "$build"/jvm/{commands.conf,required.options} "$home/jvm"
   ln -s bin/hearthcast "$home/hearthcast"
+}
+
+# The box and its libraries as one jar, for this older platform. It fails if they use anything that the platform lacks.
+add_backport() {
+  "$build/runtime/bin/java" -cp "$build/backport/*" hearthcast.backport.tool.Backport "$1" "$home/hearthcast.jar" "$build"/backport/*.jar
+}
+
+# The launcher, and a Java runtime, which is for this kind of machine unless the arguments to jlink name another's modules.
+add_runtime() {
+  add_launcher
+  cp -R "$build/native" "$home"
   # The last four are for looking into a running process: jcmd, flight recordings, and the benchmarks' heap readings.
   local modules=java.base,java.logging,java.naming,java.net.http,java.sql,java.xml,jdk.httpserver,jdk.management,jdk.net,jdk.unsupported
   modules+=,jdk.jcmd,jdk.jfr,jdk.attach,jdk.management.agent
@@ -58,10 +94,33 @@ case $kind in
     fi
     ;;
   box)
-    cp -R "$build"/box/* "$root/docs/box.md" "$home"
+    cp "$root/docs/box.md" "$home"
+    [[ $arch == arm32 ]] || cp -R "$build"/box/* "$home"
     tar -C "$root/packaging" -cf - etc/{hearthcast,sysusers.d} etc/systemd/system/hearthcast-{.service.d,box.service} |
       tar -C "$home" -xf -
-    add_runtime
+    case $arch in
+      '') add_runtime ;;
+      arm64)
+        if [[ -z $jdk ]]; then
+          "$root/scripts/debian-root.sh" "$root/target/devices/arm64" trixie arm64 openjdk-25-jdk-headless
+          jdk=$root/target/devices/arm64/root/usr/lib/jvm/java-25-openjdk-arm64
+        fi
+        # Debian's modules hold 630 MB of symbols.
+        add_runtime --module-path "$jdk/jmods" --exclude-files='**.debuginfo'
+        ;;
+      arm32)
+        add_backport JAVA_21
+        add_launcher
+        printf '%s\n' "# The device's own Java may lack some of the flags that tune JDK 25." -XX:+IgnoreUnrecognizedVMOptions \
+          >>"$home/jvm/required.options"
+        # Java 21 does not know that tag of its log.
+        sed 's/,aot\*=off//' "$build/jvm/commands.conf" >"$home/jvm/commands.conf"
+        ;;
+    esac
+    ;;
+  android)
+    add_backport ANDROID
+    cp "$root"/docs/{android,box,library}.md "$home"
     ;;
   library)
     cp -R "$build/library/lib" "$build/jvm/required.options" "$root/docs/library.md" "$home"

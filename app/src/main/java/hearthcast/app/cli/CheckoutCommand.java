@@ -40,6 +40,23 @@ abstract class CheckoutCommand implements Runnable {
         @Option(names = "--library", description = "Only the viewer library's jars, without Java.")
         boolean library;
 
+        @Option(names = "--android", description = "The box and the viewer library as one jar, for an Android app.")
+        boolean android;
+
+        @Option(
+                names = "--arch",
+                paramLabel = "NAME",
+                description = "With --box, for ARM: arm64, or arm32 without Java.")
+        @Nullable
+        String arch;
+
+        @Option(
+                names = "--jdk",
+                paramLabel = "DIR",
+                description = "With --arch arm64, the JDK 25 to cut the runtime from. Default: Debian 13's.")
+        @Nullable
+        Path jdk;
+
         @Parameters(paramLabel = "DIR", arity = "0..1", description = "Where it goes. Default: target.")
         @Nullable
         Path folder;

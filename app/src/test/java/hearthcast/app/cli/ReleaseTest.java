@@ -39,6 +39,8 @@ class ReleaseTest {
     static Path installed;
     static Path box;
     static Path library;
+    static Path arm32;
+    static Path android;
     static Process demo;
 
     @AfterAll
@@ -83,6 +85,12 @@ class ReleaseTest {
         installed = unpack(release, "some where");
         box = unpack(launch("release", "--box", "out"), "box");
         library = unpack(launch("release", "--library", "out"), "library");
+        try (ExecutorService terminals = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Program> other = terminals.submit(() -> launch("release", "--android", "out"));
+            arm32 = unpack(launch("release", "--box", "--arch=arm32", "out"), "arm32");
+            android = unpack(other.get(), "android");
+        }
+        assertThat(launch("release", "--box", "--arch", "mips").err()).contains("arm64 or arm32");
         Program.run("rm", "-r", checkout.toString()).output();
 
         assertThat(release.err()).contains("Building");
@@ -192,18 +200,38 @@ class ReleaseTest {
     @Order(7)
     void theBoxArchiveJoinsTheDemoAndPlays() throws Exception {
         // A checkout's build keeps jars under this name.
-        Path data = Files.createDirectory(box.resolve("box"));
-        Path log = root.resolve("box.log");
-        Process process = new ProcessBuilder(
-                        box.resolve("hearthcast").toString(),
+        joinsAndPlays(box.resolve("box"), box.resolve("hearthcast").toString());
+    }
+
+    /** On this Java. {@code tools/devices/run} tries them on their own. */
+    @Test
+    @Order(7)
+    void soDoTheBackportedArchives() throws Exception {
+        String java = System.getProperty("java.home");
+        joinsAndPlays(
+                arm32.resolve("box"),
+                "env",
+                "JAVA_HOME=" + java,
+                arm32.resolve("hearthcast").toString());
+        joinsAndPlays(
+                android.resolve("box"),
+                java + "/bin/java",
+                "-jar",
+                android.resolve("hearthcast.jar").toString());
+    }
+
+    private static void joinsAndPlays(Path data, String... program) throws Exception {
+        Path log = Files.createDirectory(data).resolveSibling("box.log");
+        ProcessBuilder builder = new ProcessBuilder(program);
+        builder.command()
+                .addAll(List.of(
                         "box",
                         "--join=" + installed.resolve("demo-data/join.json"),
                         "--data=" + data,
                         "--gateway=127.0.0.1:0",
-                        "--metrics=127.0.0.1:0")
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+                        "--metrics=127.0.0.1:0"));
+        Process process =
+                builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
         try {
             BoxInfo info = await(data.resolve(BoxInfo.FILE), BoxInfo.class, process, log);
             try (InputStream bytes = URI.create(info.gateway())
@@ -211,6 +239,9 @@ class ReleaseTest {
                     .toURL()
                     .openStream()) {
                 assertThat(installed.resolve("demo-data/sample/360p/00.m4s")).hasBinaryContent(bytes.readAllBytes());
+            }
+            try (InputStream metrics = URI.create(info.metrics()).toURL().openStream()) {
+                assertThat(metrics.readAllBytes()).asString().contains("hearthcast_viewer_requests_total");
             }
         } finally {
             process.destroyForcibly().waitFor();

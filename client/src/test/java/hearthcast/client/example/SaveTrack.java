@@ -7,6 +7,7 @@ import hearthcast.core.catalog.Title;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 
@@ -16,7 +17,7 @@ import java.util.concurrent.ExecutionException;
  */
 public final class SaveTrack {
     public static void main(String[] args) throws Exception {
-        try (ViewerClient viewer = ViewerClient.connect(Path.of(args[0]), Path.of(args[1]), null)) {
+        try (ViewerClient viewer = ViewerClient.connect(Paths.get(args[0]), Paths.get(args[1]), null)) {
             Title title = viewer.findTitle(args[2]);
             if (title == null) {
                 throw new IllegalArgumentException("no such title: " + args[2]);
@@ -28,7 +29,7 @@ public final class SaveTrack {
             int files = 0;
             for (var stretch : Initialization.stretches(title, track, key -> fetch(viewer, key))) {
                 files++;
-                Path file = Path.of(files == 1 ? args[3] : args[3] + "." + files);
+                Path file = Paths.get(files == 1 ? args[3] : args[3] + "." + files);
                 try (OutputStream out = Files.newOutputStream(file)) {
                     out.write(stretch.initialization());
                     for (long segment : stretch.segments()) {

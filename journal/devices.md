@@ -1,0 +1,40 @@
+# The box on ARM and on Android
+
+**Problem.** Lanternfly's boxes are ARM, under Linux or Android TV, and ours had run only on x86-64 with JDK 25. A trial of 0.6.0 found that 64-bit ARM
+worked as it was. For 32-bit ARM there is no compiling JDK 25, and Agrona's unaligned writes crash JDK 21 there. Android 10 lacked 849 uses in 200 classes.
+
+## Where to make the difference
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Compile the box's seven modules with `--release 21`, and call helpers for what Android lacks | 199 lines with `_` in 108 files, and some 500 calls. Every later change would have to remember the helpers. It cannot mend Jackson, which needs API 34. | Not built. The trial did it for Java 17: 217 files changed. |
+| Android's own desugared library | It has neither sequenced collections nor `java.net.http` (read, not tried), and does nothing for Java 21. | Not built |
+| **Rewrite class files, once for each platform** | A tool of 500 lines and the stand-ins. No source changes for syntax or small methods. | Chosen |
+
+`Backport` lowers the class version, and points whatever the platform lacks at the package `standin`. So Java 21 keeps its own CRC-32C and virtual threads, and
+gets only Agrona's buffers and `InetAddress.ofLiteral` replaced. Servers and the other archives run the classes that javac wrote.
+
+The same pass is the check. It follows every mention from the entry points, through the libraries too, and fails on whatever is still missing. `unreached.txt` lists
+the exceptions, each with its reason. Java 21's API is the JDK's own `ct.sym`. Android's is a list in the repository, made from R8's table, so the build needs nothing from Google.
+The plug-in for foreign functions needs no module of its own: nothing reaches it but a service file, so the pass leaves it out, and fails if a home's code names it.
+
+## What was replaced for everyone
+
+| Was | Is | Why not a stand-in |
+|---|---|---|
+| `java.net.http` in `AdminClient` and the gateway | `HttpCaller`, on Netty | Enrolment and the directory should run the same code everywhere. `HttpURLConnection` cannot bound a write or a whole exchange, and an app would have to allow plain HTTP to every scheduler. |
+| The JDK's trust manager, with a fixed date | `AnyAddress`, on the PKIX validator | Android's takes no date. |
+| The JDK's Ed25519 | Bouncy Castle's | It already checked every manifest. Signatures and stored keys are the same bytes. |
+| StAX and `DatatypeFactory` | `Dom`, and a regular expression | Android has no StAX. It has the factory's class but nothing behind it, which no list of APIs shows. |
+
+The JDK's HTTP server stays. Moving `Listener` to Netty would have put the schedulers' directory at risk for the sake of a box's `/metrics`, so Android gets a stand-in for plain HTTP.
+Copying the JDK's own module would have put modified GPL classes into the app.
+
+## Wrong guesses
+
+- The trial's scan took a class's parents from JDK 25. It so missed `ExecutorService.close`, which Android lacks though it has `AutoCloseable`. The list now has Android's own parents.
+  The check still cannot see a pool that is passed *as* an `AutoCloseable`.
+- Netty was rewritten like the rest at first. But it looks for `VarHandle` itself, and must not find the stand-in that Jackson needs.
+- Android has no extended attributes in Java, so a stand-in was written to keep the cache's quick check. A test on its runtime showed that only origins use that check, and it went.
+- `-XX:+IgnoreUnrecognizedVMOptions` does not cover an unknown tag in `-Xlog`.
+- The drills' servers reach each other through `https.proxyHost`, which the JDK's client honoured unasked. `HttpCaller` does too.
