@@ -100,6 +100,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Origins' shares of the cap as leases](leases-on-the-cap.md)
 - [The directory under the cap](directory-under-the-cap.md)
 - [An origin that is short of CPU](origin-speed.md)
+- [Publishing, the gateway and live ingest, against their floors](other-paths.md)
+- [The whole fleet's servers](whole-fleet.md)
 - [Bytes in flight at an origin](origin-intake.md)
 - [Origins: one upload, and repair from each other](origin-repair.md)
 - [A publisher knows origins by their runs](origin-runs.md)
