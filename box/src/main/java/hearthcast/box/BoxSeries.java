@@ -25,6 +25,7 @@ final class BoxSeries {
             case KNOCKS -> counter("home_knocks", "Requests to a shard for a turn at an origin.");
             case HEDGES -> counter("home_hedges", "Transfers cut short because another source took over.");
             case SOURCES_CONNECTED -> counter("home_sources_connected", "Granted boxes that answered.");
+            case TIPS_PASSED -> counter("box_tips_passed", "Introductions passed on to boxes behind routers.");
             case SOURCES_UNREACHABLE -> counter("home_sources_unreachable", "Granted boxes that never answered.");
             case SOURCES_SLOW -> counter("home_sources_slow", "Transfers that lost a race.");
             case SOURCES_SILENT -> counter("home_sources_silent", "Sources that stopped answering.");

@@ -1,5 +1,11 @@
 package hearthcast.core;
 
+import hearthcast.core.reach.Tips;
+import hearthcast.protocol.wire.Outbound;
+import hearthcast.protocol.message.TipDecoder;
+import hearthcast.protocol.message.LodgeDecoder;
+import hearthcast.protocol.message.LodgedDecoder;
+import hearthcast.protocol.message.NoticeEncoder;
 import hearthcast.core.box.BoxAgent;
 import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
@@ -81,14 +87,30 @@ public final class Home implements Node, Viewer, Source {
     private void take(DirectBuffer datagram, int length, long from, boolean mayWait) {
         Inbound inbound = INBOUND.get();
         // A single byte only opens its sender's router, and arrives where that is near.
-        if (length > 1
-                && !(inbound.frame(datagram, length)
-                        && (inbound.home() == link.me().id()
-                                ? (mayWait && postponed.keeps(inbound, datagram, length, from))
-                                        || isGenuine(inbound, length, from)
-                                : box != null && box.onFormerMessage(inbound)))) {
+        if (length > 1 && !(inbound.frame(datagram, length) && isTaken(inbound, datagram, length, from, mayWait))) {
             link.counters().increment(HomeCounter.DATAGRAMS_REFUSED);
         }
+    }
+
+    private boolean isTaken(Inbound inbound, DirectBuffer datagram, int length, long from, boolean mayWait) {
+        boolean isOwn = inbound.home() == link.me().id();
+        if (inbound.type() == TipDecoder.TEMPLATE_ID) {
+            return box != null && (isOwn ? onTip(inbound, Tips.stampOf(datagram, length), from) : box.passOn(inbound.home(), datagram, length, from));
+        }
+        return isOwn
+                ? (mayWait && postponed.keeps(inbound, datagram, length, from)) || isGenuine(inbound, length, from)
+                : box != null && box.onFormerMessage(inbound);
+    }
+
+    /** Turns a tip into the notice that it stands for, which may have to wait for its title like any other. */
+    private boolean onTip(Inbound inbound, long holder, long porter) {
+        Outbound outbound = new Outbound();
+        NoticeEncoder notice = outbound.begin(new NoticeEncoder());
+        if (Tips.open(inbound, link.mac(), holder, notice) == null) {
+            return false;
+        }
+        take(outbound.datagram(), outbound.seal(notice, link.me().id(), link.me().epoch(), link.mac(), 0), porter, true);
+        return true;
     }
 
     /** Other homes seal with a grant's key, which the part that they address looks up. Servers seal with this home's. */
@@ -102,6 +124,8 @@ public final class Home implements Node, Viewer, Source {
                 || inbound.type() == FeedDecoder.TEMPLATE_ID
                 || inbound.type() == SubscribeDecoder.TEMPLATE_ID) {
             return onPeerMessage(inbound, from);
+        } else if (inbound.type() == LodgeDecoder.TEMPLATE_ID || inbound.type() == LodgedDecoder.TEMPLATE_ID) {
+            return box != null && box.onLodging(inbound, from);
         } else if (!inbound.isSealed(link.mac())) {
             return false;
         } else if (inbound.type() == ResideDecoder.TEMPLATE_ID) {
@@ -115,7 +139,7 @@ public final class Home implements Node, Viewer, Source {
             }
             return true;
         }
-        return asker.onMessage(inbound) || (box != null && box.onMessage(inbound));
+        return asker.onMessage(inbound) || (box != null && box.onMessage(inbound, from));
     }
 
     /** One that is for no pool may have overtaken its answer, or be for a pool just left, so only nonsense counts as refused. */

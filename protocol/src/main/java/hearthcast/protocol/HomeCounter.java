@@ -21,6 +21,7 @@ public enum HomeCounter {
     SOURCES_TURNED_AWAY,
     TERMS,
     RUNS,
+    TIPS_PASSED,
     UPLOADS,
     UPLOADS_CUT_OFF,
     LEASES_FORGED,

@@ -1,5 +1,7 @@
 package hearthcast.core.box;
 
+import org.agrona.DirectBuffer;
+import hearthcast.protocol.message.LodgedDecoder;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Outbox;
@@ -40,6 +42,8 @@ public final class BoxAgent implements Source {
     private final Uploads uploads;
     private final Pools pools;
     private final Stock stock;
+    private final Porter porter;
+    private final Lodging lodging;
     private Offer offer;
     private long orderTerm;
     private long fillStampUs;
@@ -56,6 +60,8 @@ public final class BoxAgent implements Source {
         this.link = link;
         this.reach = reach;
         this.offer = offer;
+        porter = new Porter(link);
+        lodging = new Lodging(link);
         Wiring wiring = new Wiring();
         outbox = new Outbox(link.env(), link.me(), link.directory(), receipts, link.witness());
         slots = new Slots(offer.slots(), link.tuning().maxLeaseUs(), link.witness(), link.nowUs());
@@ -95,6 +101,10 @@ public final class BoxAgent implements Source {
         uploads.onWake();
         guests.onWake();
         membership.onWake();
+        if (membership.shard() == 0) {
+            lodging.leave();
+        }
+        lodging.onWake();
         outbox.onWake();
         stock.onWake();
         subscribers.onWake();
@@ -123,6 +133,20 @@ public final class BoxAgent implements Source {
         return true;
     }
 
+    /** Takes a framed message between a porter and its ward. An answer may be from a porter that the box has just left. */
+    public boolean onLodging(Inbound inbound, long from) {
+        if (inbound.type() == LodgedDecoder.TEMPLATE_ID) {
+            lodging.onLodged(inbound, membership.keepOpenUs());
+            return true;
+        }
+        return porter.onLodge(inbound, from, offerNow().slots() > 0);
+    }
+
+    /** See {@link Porter#onTip}. */
+    public boolean passOn(long box, DirectBuffer tip, int length, long from) {
+        return porter.onTip(box, tip, length, from);
+    }
+
     /** See {@link Pools#onPeerMessage}. */
     public boolean onPeerMessage(Inbound inbound, long from) {
         return pools.onPeerMessage(inbound, from);
@@ -134,10 +158,11 @@ public final class BoxAgent implements Source {
     }
 
     /** Takes a message from a server, and returns whether it was for the box. */
-    public boolean onMessage(Inbound inbound) {
+    public boolean onMessage(Inbound inbound, long from) {
         switch (inbound.type()) {
             case NoticeDecoder.TEMPLATE_ID -> {
-                if (guests.onNotice(inbound.read(new NoticeDecoder()))) {
+                // A holder opens its router before it sends its tip.
+                if (guests.onNotice(inbound.read(new NoticeDecoder()), lodging.isPorter(from) ? 0 : reach.openingUs())) {
                     membership.onNotice();
                 }
             }
@@ -150,6 +175,9 @@ public final class BoxAgent implements Source {
                 }
                 if (membership.onAck(ack)) {
                     stock.shelves.onDigest(ack.digest());
+                    if (ack.limit() < ack.buffer().capacity()) {
+                        ack.porter().forEach(offer -> lodging.onOffer(ack.term(), offer));
+                    }
                 }
             }
             case FillDecoder.TEMPLATE_ID ->
@@ -228,8 +256,8 @@ public final class BoxAgent implements Source {
         }
 
         @Override
-        public long openingUs() {
-            return reach.openingUs();
+        public long porter() {
+            return lodging.state();
         }
 
         @Override

@@ -33,9 +33,6 @@ final class Guests {
         void onGreeted(Guest guest, boolean shardIsYoung);
 
         void onUnanswered();
-
-        /** How long after a notice the first punch leaves. */
-        long openingUs();
     }
 
     private record Withdrawn(long holder, long startByUs) {
@@ -61,14 +58,14 @@ final class Guests {
         return open;
     }
 
-    /** A notice acts once, and not after its holder has been heard from. Returns whether it did. */
-    boolean onNotice(NoticeDecoder notice) {
+    /** A notice acts once, and not after its holder has been heard from. Returns whether it did. The first punch leaves after {@code openingUs}. */
+    boolean onNotice(NoticeDecoder notice, long openingUs) {
         Grant grant = Fields.grant(link.me().id(), notice.holder(), notice.permit());
         Guest guest = find(grant.term(), grant.number()) == null ? guest(grant) : null;
         if (guest == null || !admit(guest)) {
             return false;
         }
-        guest.introduce(Fields.address(notice.address()), Fields.address(notice.alternate()), host.openingUs());
+        guest.introduce(Fields.address(notice.address()), Fields.address(notice.alternate()), openingUs);
         wakeFor(guest);
         return true;
     }

@@ -91,7 +91,7 @@ public final class Asker {
     public AskEncoder begin(long segment) {
         AskEncoder ask = link.begin(new AskEncoder()).number(nextNumber).segment(segment);
         ask.chunks(0).count((short) 0).connected((short) 0).neededUs(0).lineBytesPerS(0);
-        ask.outsiders(Outsiders.SPARES).flags().clear();
+        ask.outsiders(Outsiders.SPARES).tips((short) 1).flags().clear();
         reach.write(ask.candidates());
         return ask;
     }
@@ -147,6 +147,15 @@ public final class Asker {
     /** How long after an answer the first greeting leaves. */
     long openingUs() {
         return reach.openingUs();
+    }
+
+    Reach reach() {
+        return reach;
+    }
+
+    /** How long after a tip has gone to this shard its box will have opened its router. */
+    long noticeUs(long shard) {
+        return (isAbroad(shard) ? abroad : atHome).promptUs() + reach.openingUs();
     }
 
     public void suspect(long shard) {
@@ -262,7 +271,7 @@ public final class Asker {
     private void openRouters(AnswerDecoder answer) {
         for (AnswerDecoder.GrantsDecoder grant : answer.grants()) {
             if ((grant.open() & Fields.NEEDS_NO_PUNCH) == 0) {
-                link.openTo(Fields.address(grant.address()), Fields.address(grant.alternate()));
+                link.openTo(Fields.address(grant), Fields.address(grant.alternate()));
             }
         }
         answer.sbeRewind();

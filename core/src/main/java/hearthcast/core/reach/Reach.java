@@ -1,5 +1,6 @@
 package hearthcast.core.reach;
 
+import hearthcast.protocol.message.TipEncoder;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Backoff;
@@ -122,6 +123,15 @@ public final class Reach {
         Fields.write(lan, into.router(router).lan());
         into.lan().high(own.hairpins ? Punching.HAIRPINS : 0);
         Fields.write(ipv6, into.ipv6());
+    }
+
+    /** The part of the same that a tip needs. {@code isDual} is whether the box has IPv6 too. */
+    public void write(TipEncoder into, boolean isDual) {
+        long ipv6 = 0;
+        for (long address : site().addresses) {
+            ipv6 = isDual && Address.isIpv6(address) ? address : ipv6;
+        }
+        Fields.write(ipv6, into.peerPort(peerPort.port()).ipv6());
     }
 
     public void hello(long server, boolean aside) {

@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.protocol.auth.Mac;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
 import hearthcast.core.reach.Punching;
@@ -146,9 +147,19 @@ final class Candidates {
                 || (Punching.works(router, other.router) && (hairpins || other.hairpins || !sharesNatWith(other)));
     }
 
+    long toPeers() {
+        return peerPort == 0 ? address : Address.withPort(address, peerPort);
+    }
+
+    /** Under the box's key: ties a grant on it to the hosts that {@link #introduce} would name. */
+    long veil(Mac boxMac, Candidates box, long term, int grant) {
+        boolean isDual = hasIpv6(kind() & box.kind());
+        return boxMac.veil(term, grant, Address.ipv4(address), isDual ? ipv6High : 0, isDual ? ipv6Low : 0);
+    }
+
     /** Writes where {@code other} should look for this home. A private address goes only to a home behind the same router. */
     void introduce(Candidates other, EndpointEncoder first, EndpointEncoder second) {
-        Fields.write(peerPort == 0 ? address : Address.withPort(address, peerPort), first);
+        Fields.write(toPeers(), first);
         if (hasIpv6(kind() & other.kind()) && !Address.isIpv6(address)) {
             second.high(ipv6High).low(ipv6Low).port(ipv6Port);
         } else {

@@ -49,6 +49,15 @@ final class Member {
     int grants;
     int nextGrant;
 
+    // Porters
+    boolean knowsTips;
+
+    /** The address at which it is lodged, or 0 if the shard has to send its notices. */
+    long porter;
+
+    long offeredPorter;
+    int beatsWithoutPorter;
+
     // Reputation
     float bytesPerS;
     float trust = 1;

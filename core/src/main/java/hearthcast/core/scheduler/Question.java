@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.protocol.Address;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.AskDecoder;
@@ -55,6 +56,8 @@ final class Question {
     /** A home before 0.7.0 would take a holder of slivers for one with nothing, and stop looking for others. */
     boolean takesSlivers;
 
+    boolean carriesTips;
+
     /** The most grants that the answer may have. It is no longer than the ask. */
     int room;
 
@@ -94,6 +97,7 @@ final class Question {
         takesSlivers = link.inbound().hasBlock(LEAST_BLOCK_BYTES + 1);
         outsiders =
                 link.inbound().hasBlock(AskDecoder.outsidersEncodingOffset() + 1) ? ask.outsiders() : Outsiders.EQUALS;
+        carriesTips = link.inbound().hasBlock(AskDecoder.tipsEncodingOffset() + 1) && ask.tips() == 1 && !Address.isIpv6(link.sender());
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {

@@ -19,6 +19,11 @@ public record Grant(
         return new Ticket(box, term, Run.number(number, index), holder, wanted, 0, chunks, epoch, mint, 0);
     }
 
+    /** Puts a {@link Mac#veil} over its title and track, or takes it off. */
+    public Grant veiled(long veil) {
+        return new Grant(box, term, number, holder, epoch, segment ^ veil << Short.SIZE, startByUs, lifeUs, mint);
+    }
+
     public boolean is(long otherTerm, int otherNumber) {
         return term == otherTerm && number == otherNumber;
     }

@@ -1,5 +1,6 @@
 package hearthcast.protocol.wire;
 
+import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.EndpointDecoder;
@@ -14,6 +15,10 @@ public final class Fields {
 
     public static final int OUTSIDER = 2;
     public static final int SCARCE = 4;
+    public static final int TIPPED = 8;
+
+    /** In a beat, in place of a porter's address. */
+    public static final long STILL_LODGING = -1;
 
     private Fields() {}
 
@@ -27,6 +32,28 @@ public final class Fields {
         } else {
             into.high(Address.high(address)).low(Address.low(address)).port(Address.port(address));
         }
+    }
+
+    /** Of a grant's box. */
+    public static long address(AnswerDecoder.GrantsDecoder grant) {
+        EndpointDecoder at = grant.address();
+        return (grant.open() & TIPPED) == 0 ? address(at) : Address.of((int) at.low(), at.port());
+    }
+
+    /** A full answer has no byte to spare, so these go where an IPv4 address leaves room. */
+    public static void writeTipped(long box, long porter, long veil, EndpointEncoder into) {
+        into.high(porter << Short.SIZE | veil >>> Integer.SIZE)
+                .low(veil << Integer.SIZE | Integer.toUnsignedLong(Address.ipv4(box)))
+                .port(Address.port(box));
+    }
+
+    /** 0 unless the holder has to carry the grant's tip. */
+    public static long porter(AnswerDecoder.GrantsDecoder grant) {
+        return (grant.open() & TIPPED) == 0 ? 0 : grant.address().high() >>> Short.SIZE;
+    }
+
+    public static long veil(AnswerDecoder.GrantsDecoder grant) {
+        return (grant.address().high() & 0xffff) << Integer.SIZE | grant.address().low() >>> Integer.SIZE;
     }
 
     public static Grant grant(long box, long holder, PermitDecoder from) {

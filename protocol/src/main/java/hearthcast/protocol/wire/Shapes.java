@@ -1,5 +1,8 @@
 package hearthcast.protocol.wire;
 
+import hearthcast.protocol.message.TipDecoder;
+import hearthcast.protocol.message.LodgeDecoder;
+import hearthcast.protocol.message.LodgedDecoder;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.CapacityDecoder;
@@ -51,6 +54,9 @@ final class Shapes {
             case FillDecoder.TEMPLATE_ID -> FillDecoder.awaitedEncodingOffset();
             case OrderDecoder.TEMPLATE_ID -> OrderDecoder.BLOCK_LENGTH;
             case NoticeDecoder.TEMPLATE_ID -> NoticeDecoder.BLOCK_LENGTH;
+            case TipDecoder.TEMPLATE_ID -> TipDecoder.BLOCK_LENGTH;
+            case LodgeDecoder.TEMPLATE_ID -> LodgeDecoder.BLOCK_LENGTH;
+            case LodgedDecoder.TEMPLATE_ID -> LodgedDecoder.BLOCK_LENGTH;
             case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.BLOCK_LENGTH;
             case AnswerDecoder.TEMPLATE_ID -> AnswerDecoder.BLOCK_LENGTH;
             case TurnDecoder.TEMPLATE_ID -> TurnDecoder.BLOCK_LENGTH;
@@ -71,7 +77,7 @@ final class Shapes {
     private static boolean hasContents(int type, DirectBuffer sealed, int at) {
         return switch (type) {
             case AckDecoder.TEMPLATE_ID ->
-                unsigned(sealed, Outbound.BODY_AT + AckDecoder.standingEncodingOffset()) <= Standing.ROLL_CALL.value();
+                unsigned(sealed, Outbound.BODY_AT + AckDecoder.standingEncodingOffset()) <= Standing.ROLL_CALL.value() && (at == sealed.capacity() || group(sealed, at, AckDecoder.PorterDecoder.sbeBlockLength()) != BROKEN);
             case AnswerDecoder.TEMPLATE_ID -> {
                 int grants = group(sealed, at, AnswerDecoder.GrantsDecoder.sbeBlockLength());
                 int pass = group(sealed, grants, AnswerDecoder.PassDecoder.sbeBlockLength());

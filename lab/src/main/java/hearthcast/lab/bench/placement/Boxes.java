@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.placement;
 
+import hearthcast.protocol.message.Router;
 import hearthcast.core.box.Membership;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.SegmentKey;
@@ -146,7 +147,7 @@ final class Boxes {
         Box box = boxes.get(own);
         if (box.membership.shard() != 0 && box.listedTerm == box.membership.term()) {
             wire.outbound.begin(beat).term(box.listedTerm).clockUs(wire.nowUs());
-            beat.wantsAck((short) (wantsAck ? 1 : 0)).leaving((short) 0);
+            beat.wantsAck((short) (wantsAck ? 1 : 0)).leaving((short) 0).porter(box.truth.porter);
             beat.habits().uptimeS(MOST_UPTIME_S).departuresPerDay(1).habit(1);
             box.truth.write(beat);
             wire.from(own).sendAs(box.id, box.membership.shard(), beat, 0);
@@ -205,6 +206,12 @@ final class Boxes {
             box.membership.onWelcome(inbound.read(welcome));
         } else if (inbound.type() == AckDecoder.TEMPLATE_ID && box.membership.onAck(inbound.read(ack))) {
             box.onDigest(ack.digest());
+            if (ack.limit() < ack.buffer().capacity()) {
+                AckDecoder.PorterDecoder offer = ack.porter().next();
+                boolean isOpen = fleet.isBox(offer.box()) && HomeLine.of(fleet.mix(), offer.box()).router() == Router.OPEN;
+                wire.counts.add(Count.WRONG_PAIR, isOpen ? 0 : 1);
+                box.truth.porter = offer.address();
+            }
         }
     }
 
@@ -237,6 +244,10 @@ final class Boxes {
             early.addLast(new Early(box, reel, wire.nowUs() + ORDER_US));
         } else {
             box.onGrant();
+        }
+        if (box != null && grant.isTipped) {
+            wire.counts.increment(Count.TIPS);
+            box.membership.onNotice();
         }
     }
 

@@ -28,6 +28,8 @@ enum Count {
     /** What boxes were sent: introductions, and orders to copy or relay. */
     NOTICES,
     ORDERS,
+    /** Introductions that were left to porters. */
+    TIPS,
 
     /** Grants that reached a holder, and those of them that their box then checked. */
     GRANTS,

@@ -17,6 +17,8 @@ final class Shown {
     /** How many rungs, from the lowest, the shard said that the box has on its shelf. With none, it carries a copy. */
     int shelved;
 
+    boolean isTipped;
+
     void write(MutableDirectBuffer into, int at) {
         into.putLong(at, box);
         into.putLong(at + 8, address);
@@ -24,7 +26,8 @@ final class Shown {
         into.putLong(at + 24, segment);
         into.putLong(at + 32, startByUs);
         into.putInt(at + 40, number);
-        into.putInt(at + 44, shelved);
+        into.putShort(at + 44, (short) shelved);
+ into.putShort(at + 46, (short) (isTipped ? 1 : 0));
     }
 
     Shown read(DirectBuffer from, int at) {
@@ -34,7 +37,8 @@ final class Shown {
         segment = from.getLong(at + 24);
         startByUs = from.getLong(at + 32);
         number = from.getInt(at + 40);
-        shelved = from.getInt(at + 44);
+        shelved = from.getShort(at + 44);
+ isTipped = from.getShort(at + 46) != 0;
         return this;
     }
 }

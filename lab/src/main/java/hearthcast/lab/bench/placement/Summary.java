@@ -65,6 +65,7 @@ final class Summary {
         result.put("calls_by_http", tally.get(Count.CALLS_BY_HTTP));
         result.put("copy_asks_per_s", tally.get(Count.COPY_ASKS) / seconds);
         result.put("notices_per_decision", ratio(tally.get(Count.NOTICES), decided));
+        result.put("tips_per_decision", ratio(tally.get(Count.TIPS), decided));
         result.put("orders_per_s", tally.get(Count.ORDERS) / seconds);
         result.put("grants_per_decision", ratio(tally.get(Count.GRANTS), decided));
         result.put("grants_checked_share", ratio(tally.get(Count.GRANTS_CHECKED), tally.get(Count.GRANTS)));

@@ -33,6 +33,9 @@ final class Truth implements Membership.Workload {
 
     private int openGrants;
 
+    /** Lodging is between boxes, so here each offer is taken to succeed. */
+    long porter;
+
     Truth(Map<Integer, Integer> shelves, long roomBytes) {
         this.roomBytes = roomBytes;
         holdings = shelves.entrySet().stream()
@@ -100,6 +103,11 @@ final class Truth implements Membership.Workload {
     @Override
     public boolean hasCopies() {
         return !copies.isEmpty();
+    }
+
+    @Override
+    public long porter() {
+        return porter;
     }
 
     /** A grant stays open for about three beats. */

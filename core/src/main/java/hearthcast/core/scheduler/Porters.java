@@ -1,0 +1,110 @@
+package hearthcast.core.scheduler;
+
+import hearthcast.core.guard.RateCounter;
+import hearthcast.core.reach.Tips;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.Counters;
+import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.auth.Key;
+import hearthcast.protocol.auth.Mac;
+import hearthcast.protocol.message.AckEncoder;
+import hearthcast.protocol.message.NoticeEncoder;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.wire.Fields;
+import hearthcast.protocol.wire.Inbound;
+import hearthcast.protocol.wire.ServerLink;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds each box behind a router a porter, and stands in for one that fails. It keeps no count of wards and does not watch
+ * porters: a full one stays silent, and a box says in each beat whether its own still answers. See {@link Tips}.
+ */
+final class Porters {
+    /** If one box in a hundred can be a porter, this finds one nine times in ten. */
+    private static final int MOST_LOOKED_AT = 256;
+
+    /** Two full answers' worth. */
+    private static final int MOST_TIPS_PER_S = 24;
+
+    private final ServerLink link;
+    private final Roster roster;
+    private final RandomGenerator random;
+    private final Counters<ShardCounter> counters;
+    private final Mac mac = new Mac();
+    private final NoticeEncoder notice = new NoticeEncoder();
+    private final RateCounter tipsByHolder = new RateCounter(1_000_000);
+
+    Porters(ServerLink link, Roster roster, RandomGenerator random, Counters<ShardCounter> counters) {
+        this.link = link;
+        this.roster = roster;
+        this.random = random;
+        this.counters = counters;
+    }
+
+    static void onNewTerm(Member box, boolean knowsTips) {
+        box.knowsTips = knowsTips;
+        box.porter = 0;
+        box.offeredPorter = 0;
+        box.beatsWithoutPorter = 0;
+    }
+
+    /** Returns whether the box is due an offer. One that never manages to lodge gets them ever more seldom. */
+    static boolean onBeat(Member box, long lodgedAt) {
+        box.porter = lodgedAt == box.offeredPorter ? lodgedAt : 0;
+        box.beatsWithoutPorter = box.porter != 0 ? 0 : box.beatsWithoutPorter + 1;
+        return box.porter == 0 && lodgedAt != Fields.STILL_LODGING && Integer.bitCount(box.beatsWithoutPorter) == 1;
+    }
+
+    /** One of the box's own ISP, or null if it needs none or none is found. */
+    @Nullable
+    Member find(Member box) {
+        if (!box.knowsTips || box.isp == null || box.candidates.router == Router.OPEN || Address.isIpv6(box.candidates.address)) {
+            return null;
+        }
+        int at = random.nextInt(roster.size());
+        for (int left = Math.min(roster.size(), MOST_LOOKED_AT); left > 0; left--) {
+            at = at + 1 == roster.size() ? 0 : at + 1;
+            int mark = roster.mark(at);
+            boolean isOpen = mark > Roster.NO_SCORE && Candidates.routerOf(Roster.kind(mark)) == Router.OPEN;
+            Member other = isOpen && roster.isOf(at, box.isp) ? roster.at(at) : null;
+            if (other != null && other.knowsTips && !link.keyring().isRevoked(other.id)) {
+                return other;
+            }
+        }
+        return null;
+    }
+
+    /** Ends an ack with the offer of this porter. */
+    void offer(Member box, Member porter, AckEncoder ack) {
+        if (mac.useHomeKey(link.keyring(), porter.epoch, porter.id)) {
+            Key key = mac.lodgingKey(box.id, Address.ipv4(box.candidates.address));
+            if (mac.useHomeKey(link.keyring(), box.epoch, box.id)) {
+                Key wrapped = mac.wrap(key, box.term, -1, porter.id);
+                box.porter = 0;
+                box.offeredPorter = porter.candidates.address;
+                ack.porterCount(1).next().box(porter.id).address(box.offeredPorter).key0(wrapped.k0()).key1(wrapped.k1());
+            }
+        }
+    }
+
+    /** Takes a framed tip that its holder has sent here since the box did not punch. Returns whether it was genuine. */
+    boolean onTip(Inbound inbound, long from, long nowUs) {
+        Member box = roster.byId(inbound.home());
+        Grant grant = box != null && mac.useHomeKey(link.keyring(), box.epoch, box.id)
+                ? Tips.open(inbound, mac, from, link.begin(notice))
+                : null;
+        if (box == null || grant == null || link.keyring().isRevoked(grant.holder())) {
+            return false;
+        }
+        if (grant.term() == box.term
+                && nowUs + box.clockLeadUs <= grant.startByUs()
+                && tipsByHolder.count(grant.holder(), 1, nowUs) <= MOST_TIPS_PER_S) {
+            counters.increment(ShardCounter.TIPS_RETURNED);
+            counters.increment(ShardCounter.NOTICES);
+            box.porter = 0;
+            link.send(box.candidates.address, box.id, box.epoch, mac, notice);
+        }
+        return true;
+    }
+}
