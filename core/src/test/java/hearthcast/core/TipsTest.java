@@ -1,0 +1,202 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.Stage.Datagram;
+import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.reach.Tips;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.core.scheduler.ShardCounter;
+import hearthcast.protocol.Address;
+import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.FillDecoder;
+import hearthcast.protocol.message.GreetDecoder;
+import hearthcast.protocol.message.JoinDecoder;
+import hearthcast.protocol.message.LodgeDecoder;
+import hearthcast.protocol.message.LodgedDecoder;
+import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.message.PunchDecoder;
+import hearthcast.protocol.message.Router;
+import hearthcast.protocol.message.TipDecoder;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Box 1 holds the title behind a router, and box 2 is its porter. The viewer's second run is arranged ahead. */
+class TipsTest {
+    private static final long PORTER = Stage.address(2);
+    private static final long STRANGER = Address.of(0x0e000001, 9);
+
+    private final Stage stage = new Stage(SHARD_A);
+    private final Shard shard = stage.shard(SHARD_A);
+    private Home viewer;
+    private Home porter;
+    private int played;
+
+    TipsTest() {
+        stage.origin(0);
+        stage.catalog = Stage.ladder(3 * Shelf.RUN);
+        stage.transport.script = ScriptedTransport.Scripted::flow;
+        stage.lost = TipsTest::isOrder;
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PORT_RESTRICTED,PORT_RESTRICTED",
+        "PORT_RESTRICTED,OPEN",
+        "RESTRICTED,SYMMETRIC",
+        "SYMMETRIC,RESTRICTED",
+        "SYMMETRIC,OPEN"
+    })
+    void theShardSendsNoticesOnlyForAStart(Router box, Router home) {
+        start(box, home);
+        play(1);
+        assertThat(count(ShardCounter.NOTICES)).isOne();
+
+        play(2 * Shelf.RUN);
+
+        assertThat(count(ShardCounter.NOTICES)).isOne();
+        assertThat(porter.counters().get(HomeCounter.TIPS_PASSED)).isEqualTo(2);
+    }
+
+    @Test
+    void aDeadPorterCostsNoSegmentAndIsReplaced() {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        Home other = emptyBox(3);
+        stage.lost = datagram -> {
+            if (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == PORTER) {
+                stage.stop(PORTER);
+            }
+            return isOrder(datagram);
+        };
+
+        play(2 * Shelf.RUN + 1);
+
+        assertThat(count(ShardCounter.TIPS_RETURNED)).isOne();
+        assertThat(other.counters().get(HomeCounter.TIPS_PASSED)).isOne();
+        Datagram tip = stage.sent(TipDecoder.TEMPLATE_ID).getFirst();
+        assertThat(stage.sent.stream()
+                        .dropWhile(datagram -> !datagram.equals(tip))
+                        .takeWhile(datagram -> datagram.type() != PunchDecoder.TEMPLATE_ID))
+                .as("a greeting before the punch would cost a bare router its port")
+                .noneMatch(datagram -> datagram.type() == GreetDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void aBoxPunchesOnlyToTheHostThatTheShardSaw() {
+        Datagram tip = heldTip();
+        int punches = stage.sent(PunchDecoder.TEMPLATE_ID).size();
+
+        stage.deliver(new Datagram(STRANGER, PORTER, tip.bytes()));
+        stage.deliver(new Datagram(STRANGER, SHARD_A, tip.bytes()));
+        stage.runMs(10);
+        assertThat(stage.sent(PunchDecoder.TEMPLATE_ID)).hasSize(punches);
+
+        stage.deliver(tip);
+        stage.runMs(10);
+        assertThat(stage.sent(PunchDecoder.TEMPLATE_ID)).hasSize(punches + 1);
+        assertThat(stage.sent(PunchDecoder.TEMPLATE_ID).getLast().to()).isEqualTo(tip.from());
+    }
+
+    @Test
+    void aPorterCannotTellWhatIsWatchedAndPassesOnABoundedFlow() {
+        Datagram tip = heldTip();
+        assertThat(tip.read(new TipDecoder()).permit().segment() >>> Integer.SIZE)
+                .isNotEqualTo(SEGMENT >>> Integer.SIZE);
+
+        IntStream.range(0, 5_000).forEach(_ -> stage.deliver(tip));
+
+        assertThat(stage.sent.stream().filter(sent -> sent.from() == PORTER && sent.type() == TipDecoder.TEMPLATE_ID))
+                .hasSizeBetween(100, 300)
+                .allMatch(sent -> sent.bytes().length == Tips.BYTES);
+    }
+
+    @Test
+    void theShardTakesATipBackOnlySoOftenAndOnlyWhileItsGrantCanStart() {
+        Datagram tip = heldTip();
+        Datagram returned = new Datagram(tip.from(), SHARD_A, tip.bytes());
+
+        IntStream.range(0, 500).forEach(_ -> stage.deliver(returned));
+        assertThat(count(ShardCounter.TIPS_RETURNED)).isBetween(1L, 30L);
+
+        stage.runMs(3_100);
+        long before = count(ShardCounter.TIPS_RETURNED);
+        stage.deliver(returned);
+        assertThat(count(ShardCounter.TIPS_RETURNED)).isEqualTo(before);
+    }
+
+    @Test
+    void aPorterTakesNoWardFromAnotherHostOrTwice() {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        Datagram lodge = stage.sent(LodgeDecoder.TEMPLATE_ID).getLast();
+        int answers = stage.sent(LodgedDecoder.TEMPLATE_ID).size();
+
+        stage.deliver(new Datagram(STRANGER, PORTER, lodge.bytes()));
+        stage.deliver(new Datagram(lodge.from() + 1, PORTER, lodge.bytes()));
+
+        assertThat(stage.sent(LodgedDecoder.TEMPLATE_ID)).hasSize(answers);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void homesOfAnEarlierReleaseGetNotices(boolean areBoxesOld) {
+        stage.leaveOutFrom(
+                areBoxesOld ? JoinDecoder.TEMPLATE_ID : AskDecoder.TEMPLATE_ID,
+                areBoxesOld ? JoinDecoder.cutsEncodingOffset() : AskDecoder.outsidersEncodingOffset());
+        stage.lost = stage.lost.or(TipsTest::isOrder);
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+
+        play(Shelf.RUN + 1);
+
+        assertThat(count(ShardCounter.TIPS)).isZero();
+        assertThat(count(ShardCounter.NOTICES)).isEqualTo(2);
+    }
+
+    /** Returns as soon as the viewer has sent one, which is lost. */
+    private Datagram heldTip() {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        stage.lost = datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.from() != PORTER);
+        IntStream.range(0, Shelf.RUN)
+                .forEach(at -> stage.after(at * 4_000_000L, () -> Ending.request(viewer, SEGMENT + at)));
+        stage.runUntil(() -> count(ShardCounter.TIPS) > 0, 64_000);
+        stage.runMs(5);
+        return stage.sent(TipDecoder.TEMPLATE_ID).getFirst();
+    }
+
+    private void start(Router box, Router home) {
+        stage.routers.add(box, 1);
+        stage.routers.add(home, 50);
+        stage.box(1, 1);
+        porter = emptyBox(2);
+        viewer = stage.viewer(50);
+        viewer.readAhead(24_000_000);
+        stage.runMs(60_000);
+    }
+
+    private Home emptyBox(int serial) {
+        return stage.box(serial, new Offer(1, Stage.UPLINK_BYTES_PER_S, 1), new MemoryCache());
+    }
+
+    private void play(int segments) {
+        for (int end = played + segments; played < end; played++) {
+            Ending ending = Ending.request(viewer, SEGMENT + played);
+            stage.runMs(4_000);
+            assertThat(ending.ends).as("segment %d", played).isEqualTo(List.of("PLAYED"));
+        }
+    }
+
+    private long count(ShardCounter counter) {
+        return shard.counters().get(counter);
+    }
+
+    private static boolean isOrder(Datagram datagram) {
+        return datagram.type() == FillDecoder.TEMPLATE_ID || datagram.type() == OrderDecoder.TEMPLATE_ID;
+    }
+}
