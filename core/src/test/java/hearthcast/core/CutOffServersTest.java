@@ -1,5 +1,6 @@
 package hearthcast.core;
 
+import hearthcast.protocol.message.AskDecoder;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
 import static hearthcast.core.Stage.SHARD_A;
@@ -191,6 +192,16 @@ class CutOffServersTest {
     @Test
     void aLiveSegmentIsFoundAtAnOriginThatNoShardHears() {
         stage.lost = datagram -> datagram.from() == ORIGIN;
+        Origin origin = origins(SECOND_ORIGIN);
+        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+
+        watch(origin, 4_000_000);
+    }
+
+    @Test
+    void aHomeOfTheLastReleaseFindsItThereToo() {
+        stage.leaveOutFrom(AskDecoder.TEMPLATE_ID, AskDecoder.outsidersEncodingOffset());
+        stage.lost = stage.lost.or(datagram -> datagram.from() == ORIGIN);
         Origin origin = origins(SECOND_ORIGIN);
         stage.transport.emptyOrigins.add(SECOND_ORIGIN);
 
