@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's thread and socket. The directory gives the shard its place in the ring, and may move it. */
 final class ShardHost implements AutoCloseable {
     /** A busy shard reads in batches, since a wake-up costs more than a decision. An answer waits at most this long. */
-    private static final int READ_EVERY_US = 2_000;
+    private static final int READ_EVERY_US = 5_000;
 
     /** Far more often than boxes beat, or metrics are scraped. */
     private static final long COUNT_ISPS_EVERY_US = 1_000_000;
