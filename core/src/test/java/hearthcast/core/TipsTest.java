@@ -42,7 +42,7 @@ class TipsTest {
 
     TipsTest() {
         stage.origin(0);
-        stage.catalog = Stage.ladder(3 * Shelf.RUN);
+        stage.catalog = Stage.ladder(4 * Shelf.RUN);
         stage.transport.script = ScriptedTransport.Scripted::flow;
         stage.lost = TipsTest::isOrder;
     }
@@ -87,6 +87,25 @@ class TipsTest {
                         .takeWhile(datagram -> datagram.type() != PunchDecoder.TEMPLATE_ID))
                 .as("a greeting before the punch would cost a bare router its port")
                 .noneMatch(datagram -> datagram.type() == GreetDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void aShardWhoseTipsComeBackSendsMostNoticesItself() {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        stage.lost = datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == PORTER);
+        play(Shelf.RUN);
+        Datagram tip = stage.sent(TipDecoder.TEMPLATE_ID).getLast();
+        assertThat(count(ShardCounter.TIPS_RETURNED)).isOne();
+        stage.lost = datagram -> {
+            for (int copy = 0; datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == tip.to() && copy < 48; copy++) {
+                stage.after(copy * 50_000L, () -> stage.deliver(datagram));
+            }
+            return isOrder(datagram) || datagram.type() == TipDecoder.TEMPLATE_ID;
+        };
+
+        play(2 * Shelf.RUN + 1);
+
+        assertThat(count(ShardCounter.TIPS)).as("of three runs arranged ahead").isEqualTo(2);
     }
 
     @Test

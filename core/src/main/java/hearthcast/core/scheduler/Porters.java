@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.RateCounter;
 import hearthcast.core.reach.Tips;
 import hearthcast.protocol.Address;
@@ -27,6 +28,15 @@ final class Porters {
     /** Two full answers' worth. */
     private static final int MOST_TIPS_PER_S = 24;
 
+    /**
+     * A tip that comes back costs two datagrams and a delay, where a notice costs one. So while over a third of them do, as in an
+     * outage or where few pairs of homes connect, only every so many is tried. The credit outlasts the loss of a few porters.
+     */
+    private static final int TRIED_ONE_IN = 16;
+
+    private static final int RETURN_COSTS = 3;
+    private static final int MOST_CREDIT = 100;
+
     private final ServerLink link;
     private final Roster roster;
     private final RandomGenerator random;
@@ -34,12 +44,32 @@ final class Porters {
     private final Mac mac = new Mac();
     private final NoticeEncoder notice = new NoticeEncoder();
     private final RateCounter tipsByHolder = new RateCounter(1_000_000);
+    private int credit = MOST_CREDIT;
+    private int untried;
 
     Porters(ServerLink link, Roster roster, RandomGenerator random, Counters<ShardCounter> counters) {
         this.link = link;
         this.roster = roster;
         this.random = random;
         this.counters = counters;
+    }
+
+    /**
+     * Whether this ask's notices are left to its home. A tip takes a round trip between homes longer, so a viewer that has no box yet
+     * or plays parts is spared that, unless the shard's own queue is longer still.
+     */
+    static boolean suit(Question ask, Reel reel, boolean isBehind) {
+        return ask.carriesTips && (!ask.urgent || isBehind || (ask.connected > 0 && !reel.isOfParts()));
+    }
+
+    /** Returns whether the next notice that could be a tip is one. */
+    boolean takesTip() {
+        if (credit <= 0 && ++untried % TRIED_ONE_IN != 0) {
+            return false;
+        }
+        credit = Math.min(MOST_CREDIT, credit + 1);
+        counters.increment(ShardCounter.TIPS);
+        return true;
     }
 
     static void onNewTerm(Member box, boolean knowsTips) {
@@ -102,6 +132,7 @@ final class Porters {
                 && tipsByHolder.count(grant.holder(), 1, nowUs) <= MOST_TIPS_PER_S) {
             counters.increment(ShardCounter.TIPS_RETURNED);
             counters.increment(ShardCounter.NOTICES);
+            credit = Math.max(-MOST_CREDIT, credit - RETURN_COSTS);
             box.porter = 0;
             link.send(box.candidates.address, box.id, box.epoch, mac, notice);
         }

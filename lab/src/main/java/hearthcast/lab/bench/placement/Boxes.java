@@ -231,7 +231,7 @@ final class Boxes {
         long reel = fleet.library().reel(grant.segment);
         wire.counts.increment(Count.GRANTS_CHECKED);
         if (box == null
-                || grant.address != wire.sockets.address(own % wire.sockets.size())
+                || grant.address != wire.addressOf(own)
                 || !box.opened(grant.term)) {
             wire.counts.increment(Count.WRONG_BOX);
         } else if (grant.shelved > 0 && !box.truth.shelves(title, grant.segment, grant.shelved)) {

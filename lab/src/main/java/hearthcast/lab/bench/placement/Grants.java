@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.placement;
 
+import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Key;
@@ -36,6 +37,13 @@ final class Grants {
             return Count.WRONG_TIME;
         }
         return grant.segment() == fleet.library().reel(segment) ? null : Count.WRONG_SEGMENT;
+    }
+
+    /** Whether the box would take this veil for a tip from the holder's address. */
+    boolean isVouched(Grant grant, long address, long veil) {
+        HomeLine told = HomeLine.of(fleet.mix(), grant.holder()).towards(HomeLine.of(fleet.mix(), grant.box()));
+        mac.useHomeKey(fleet.keys(), grant.epoch(), grant.box());
+        return veil == mac.veil(grant.term(), grant.number(), Address.ipv4(address), told.ipv6High(), told.ipv6Low());
     }
 
     boolean isSigned(AnswerDecoder.PassDecoder field, Inbound inbound) {

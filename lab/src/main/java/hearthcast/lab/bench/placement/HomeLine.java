@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.placement;
 
+import hearthcast.protocol.message.EndpointEncoder;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Scatter;
@@ -41,6 +42,23 @@ record HomeLine(Router router, boolean hasIpv6) {
 
     void write(CandidatesEncoder into) {
         Fields.write(0, into.router(router).lan());
-        into.ipv6().high(hasIpv6 ? IPV6_PREFIX : 0).low(hasIpv6 ? 1 : 0).port(hasIpv6 ? 1 : 0);
+        writeIpv6(into.ipv6());
+    }
+
+    void writeIpv6(EndpointEncoder into) {
+        into.high(ipv6High()).low(ipv6Low()).port(hasIpv6 ? 1 : 0);
+    }
+
+    /** As the other home is told of it. */
+    HomeLine towards(HomeLine other) {
+        return other.hasIpv6 ? this : new HomeLine(router, false);
+    }
+
+    long ipv6High() {
+        return hasIpv6 ? IPV6_PREFIX : 0;
+    }
+
+    long ipv6Low() {
+        return hasIpv6 ? 1 : 0;
     }
 }

@@ -1,5 +1,6 @@
 package hearthcast.lab.bench.placement;
 
+import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.auth.Keyring;
@@ -48,6 +49,16 @@ final class Wire implements Env {
     Wire from(int number) {
         socket = number % sockets.size();
         return this;
+    }
+
+    long addressOf(int number) {
+        return sockets.address(number % sockets.size());
+    }
+
+    /** Seals a message from {@link #outbound} with this grant's key, for its box, and sends it. */
+    void sendUnder(Grant grant, long to, MessageEncoderFlyweight message, int leastBytes) {
+        mac.useHomeKey(keys, grant.epoch(), grant.box());
+        outbound.sendPadded(this, to, message, grant.box(), 0, mac.use(mac.grantKey(grant)), leastBytes);
     }
 
     /** Seals a message from {@link #outbound} as this home, and sends it. */
