@@ -1,11 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.core.reach.Tips;
-import hearthcast.protocol.wire.Outbound;
-import hearthcast.protocol.message.TipDecoder;
-import hearthcast.protocol.message.LodgeDecoder;
-import hearthcast.protocol.message.LodgedDecoder;
-import hearthcast.protocol.message.NoticeEncoder;
 import hearthcast.core.box.BoxAgent;
 import hearthcast.core.box.Cache;
 import hearthcast.core.box.Offer;
@@ -18,6 +12,7 @@ import hearthcast.core.link.HomeLink;
 import hearthcast.core.pool.Asker;
 import hearthcast.core.predict.UptimeHistory;
 import hearthcast.core.reach.Reach;
+import hearthcast.core.reach.Tips;
 import hearthcast.core.viewer.Fetcher;
 import hearthcast.core.viewer.Requester;
 import hearthcast.core.viewer.Viewer;
@@ -33,14 +28,19 @@ import hearthcast.protocol.message.FeedDecoder;
 import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.HaveDecoder;
 import hearthcast.protocol.message.HelloDecoder;
+import hearthcast.protocol.message.LodgeDecoder;
+import hearthcast.protocol.message.LodgedDecoder;
+import hearthcast.protocol.message.NoticeEncoder;
 import hearthcast.protocol.message.PunchDecoder;
 import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.SubscribeDecoder;
+import hearthcast.protocol.message.TipDecoder;
 import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
+import hearthcast.protocol.wire.Outbound;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +95,10 @@ public final class Home implements Node, Viewer, Source {
     private boolean isTaken(Inbound inbound, DirectBuffer datagram, int length, long from, boolean mayWait) {
         boolean isOwn = inbound.home() == link.me().id();
         if (inbound.type() == TipDecoder.TEMPLATE_ID) {
-            return box != null && (isOwn ? onTip(inbound, Tips.stampOf(datagram, length), from) : box.passOn(inbound.home(), datagram, length, from));
+            return box != null
+                    && (isOwn
+                            ? onTip(inbound, Tips.stampOf(datagram, length), from)
+                            : box.passOn(inbound.home(), datagram, length, from));
         }
         return isOwn
                 ? (mayWait && postponed.keeps(inbound, datagram, length, from)) || isGenuine(inbound, length, from)
@@ -109,7 +112,11 @@ public final class Home implements Node, Viewer, Source {
         if (Tips.open(inbound, link.mac(), holder, notice) == null) {
             return false;
         }
-        take(outbound.datagram(), outbound.seal(notice, link.me().id(), link.me().epoch(), link.mac(), 0), porter, true);
+        take(
+                outbound.datagram(),
+                outbound.seal(notice, link.me().id(), link.me().epoch(), link.mac(), 0),
+                porter,
+                true);
         return true;
     }
 

@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import hearthcast.protocol.message.AskDecoder;
 import static hearthcast.core.Stage.LIVE;
 import static hearthcast.core.Stage.ORIGIN;
 import static hearthcast.core.Stage.SHARD_A;
@@ -19,6 +18,7 @@ import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.Tuning;
 import hearthcast.protocol.message.AnswerDecoder;
+import hearthcast.protocol.message.AskDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -92,7 +92,8 @@ final class Puppet implements Node {
     /** Asks for as many boxes as an answer can name. */
     void ask(long segment, Consumer<AskEncoder> change) {
         AskEncoder ask = link.begin(new AskEncoder())
-                .outsiders(Outsiders.SPARES).tips((short) 0)
+                .outsiders(Outsiders.SPARES)
+                .tips((short) 0)
                 .number(++asks)
                 .segment(segment)
                 .chunks(-1)

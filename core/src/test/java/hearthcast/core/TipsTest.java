@@ -92,12 +92,15 @@ class TipsTest {
     @Test
     void aShardWhoseTipsComeBackSendsMostNoticesItself() {
         start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
-        stage.lost = datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == PORTER);
+        stage.lost =
+                datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == PORTER);
         play(Shelf.RUN);
         Datagram tip = stage.sent(TipDecoder.TEMPLATE_ID).getLast();
         assertThat(count(ShardCounter.TIPS_RETURNED)).isOne();
         stage.lost = datagram -> {
-            for (int copy = 0; datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == tip.to() && copy < 48; copy++) {
+            for (int copy = 0;
+                    datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == tip.to() && copy < 48;
+                    copy++) {
                 stage.after(copy * 50_000L, () -> stage.deliver(datagram));
             }
             return isOrder(datagram) || datagram.type() == TipDecoder.TEMPLATE_ID;
@@ -181,7 +184,8 @@ class TipsTest {
     /** Returns as soon as the viewer has sent one, which is lost. */
     private Datagram heldTip() {
         start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
-        stage.lost = datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.from() != PORTER);
+        stage.lost = datagram ->
+                isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.from() != PORTER);
         IntStream.range(0, Shelf.RUN)
                 .forEach(at -> stage.after(at * 4_000_000L, () -> Ending.request(viewer, SEGMENT + at)));
         stage.runUntil(() -> count(ShardCounter.TIPS) > 0, 64_000);

@@ -1,7 +1,5 @@
 package hearthcast.core.box;
 
-import org.agrona.DirectBuffer;
-import hearthcast.protocol.message.LodgedDecoder;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.ledger.Outbox;
@@ -16,6 +14,7 @@ import hearthcast.protocol.auth.Ticket;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.FillDecoder;
+import hearthcast.protocol.message.LodgedDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.PublishedDecoder;
@@ -28,6 +27,7 @@ import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.transfer.Transport;
 import hearthcast.protocol.wire.Inbound;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of a box, and hands each message to the part that it is for. */
@@ -162,7 +162,8 @@ public final class BoxAgent implements Source {
         switch (inbound.type()) {
             case NoticeDecoder.TEMPLATE_ID -> {
                 // A holder opens its router before it sends its tip.
-                if (guests.onNotice(inbound.read(new NoticeDecoder()), lodging.isPorter(from) ? 0 : reach.openingUs())) {
+                if (guests.onNotice(
+                        inbound.read(new NoticeDecoder()), lodging.isPorter(from) ? 0 : reach.openingUs())) {
                     membership.onNotice();
                 }
             }

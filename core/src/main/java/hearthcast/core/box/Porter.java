@@ -52,7 +52,8 @@ final class Porter {
         Ward known = wards.get(lodge.ward());
         if (isLending && (known == null ? wards.size() < MOST_WARDS : lodge.stampUs() > known.stampUs)) {
             wards.put(lodge.ward(), new Ward(from, lodge.stampUs(), now));
-            link.sendToPeer(from, lodge.ward(), key, link.begin(new LodgedEncoder()).stampUs(lodge.stampUs()), 0);
+            link.sendToPeer(
+                    from, lodge.ward(), key, link.begin(new LodgedEncoder()).stampUs(lodge.stampUs()), 0);
         }
         return true;
     }

@@ -1,6 +1,5 @@
 package hearthcast.core.reach;
 
-import hearthcast.protocol.message.TipEncoder;
 import hearthcast.core.link.HomeLink;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Backoff;
@@ -8,6 +7,7 @@ import hearthcast.protocol.Env;
 import hearthcast.protocol.message.CandidatesEncoder;
 import hearthcast.protocol.message.HelloEncoder;
 import hearthcast.protocol.message.Router;
+import hearthcast.protocol.message.TipEncoder;
 import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Sizes;

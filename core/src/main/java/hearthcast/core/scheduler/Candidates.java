@@ -1,10 +1,10 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.protocol.auth.Mac;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Address;
+import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.message.CandidatesDecoder;
 import hearthcast.protocol.message.EndpointDecoder;
 import hearthcast.protocol.message.EndpointEncoder;

@@ -89,7 +89,10 @@ final class Porters {
     /** One of the box's own ISP, or null if it needs none or none is found. */
     @Nullable
     Member find(Member box) {
-        if (!box.knowsTips || box.isp == null || box.candidates.router == Router.OPEN || Address.isIpv6(box.candidates.address)) {
+        if (!box.knowsTips
+                || box.isp == null
+                || box.candidates.router == Router.OPEN
+                || Address.isIpv6(box.candidates.address)) {
             return null;
         }
         int at = random.nextInt(roster.size());
@@ -113,7 +116,12 @@ final class Porters {
                 Key wrapped = mac.wrap(key, box.term, -1, porter.id);
                 box.porter = 0;
                 box.offeredPorter = porter.candidates.address;
-                ack.porterCount(1).next().box(porter.id).address(box.offeredPorter).key0(wrapped.k0()).key1(wrapped.k1());
+                ack.porterCount(1)
+                        .next()
+                        .box(porter.id)
+                        .address(box.offeredPorter)
+                        .key0(wrapped.k0())
+                        .key1(wrapped.k1());
             }
         }
     }

@@ -1,7 +1,7 @@
 package hearthcast.core.scheduler;
 
-import hearthcast.protocol.Address;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.protocol.Address;
 import hearthcast.protocol.message.AnswerEncoder;
 import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.message.AskFlagsDecoder;
@@ -97,7 +97,9 @@ final class Question {
         takesSlivers = link.inbound().hasBlock(LEAST_BLOCK_BYTES + 1);
         outsiders =
                 link.inbound().hasBlock(AskDecoder.outsidersEncodingOffset() + 1) ? ask.outsiders() : Outsiders.EQUALS;
-        carriesTips = link.inbound().hasBlock(AskDecoder.tipsEncodingOffset() + 1) && ask.tips() == 1 && !Address.isIpv6(link.sender());
+        carriesTips = link.inbound().hasBlock(AskDecoder.tipsEncodingOffset() + 1)
+                && ask.tips() == 1
+                && !Address.isIpv6(link.sender());
         avoided = 0;
         for (AskDecoder.AvoidDecoder source : ask.avoid()) {
             if (avoided < avoid.length) {

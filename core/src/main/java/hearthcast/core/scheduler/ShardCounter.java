@@ -15,6 +15,7 @@ public enum ShardCounter {
     ASKS_SHED,
     /** Those of them that were dropped because the cap leaves no room for answers. */
     ASKS_OVER_CAP,
+    ASKS_CROSSED,
     ANSWERS_LOWERED,
     KNOCKS,
     TURNS,

@@ -7,8 +7,11 @@ import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.wire.Outbound;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,47 @@ class StandingQueueTest {
         hold(0, 1);
         hold(8, 10);
         assertThat(shedsAsk(false)).isFalse();
+    }
+
+    /** Asks come every 100 µs and take 70 to answer, or 5 to drop. Each is repeated after 13 ms. */
+    @Test
+    void repeatsDoNotMakeTheQueueAfterAStallStand() {
+        record Sent(long atUs, int home, boolean isRepeat) {}
+        long startUs = nowUs;
+        long[] answeredUs = new long[10_000];
+        List<Sent> arrivals = IntStream.range(0, 2 * answeredUs.length)
+                .mapToObj(at -> new Sent(startUs + at / 2 * 100L + at % 2 * 13_000L, at / 2, at % 2 == 1))
+                .sorted(Comparator.comparingLong(Sent::atUs))
+                .toList();
+        nowUs += 25_000;
+        Question ask = new Question();
+        for (Sent sent : arrivals) {
+            if (!sent.isRepeat || answeredUs[sent.home] == 0 || answeredUs[sent.home] > sent.atUs) {
+                nowUs = Math.max(nowUs, sent.atUs);
+                backlog.onBatch((nowUs - sent.atUs) / 1_000, nowUs);
+                assertThat(backlog.isShedding()).isFalse();
+                ask.home = sent.home;
+                ask.nowUs = nowUs;
+                boolean isDropped = backlog.hasCrossedItsAnswer(ask);
+                nowUs += isDropped ? 5 : 70;
+                answeredUs[sent.home] = answeredUs[sent.home] == 0 && !isDropped ? nowUs : answeredUs[sent.home];
+            }
+        }
+
+        assertThat(IntStream.range(0, answeredUs.length).mapToLong(home -> answeredUs[home] - startUs - home * 100L))
+                .allMatch(tookUs -> tookUs > 0 && tookUs < 30_000);
+    }
+
+    @Test
+    void aRepeatLongAfterItsAnswerIsAnsweredSinceThatMayBeLost() {
+        Question ask = new Question();
+        hold(8, 1);
+        ask.nowUs = nowUs;
+        assertThat(backlog.hasCrossedItsAnswer(ask)).isFalse();
+
+        hold(8, 30);
+        ask.nowUs = nowUs;
+        assertThat(backlog.hasCrossedItsAnswer(ask)).isFalse();
     }
 
     private void hold(int waitedMs, int forMs) {

@@ -206,7 +206,8 @@ public final class Throng implements Env, Directory, Supplier<Map<String, Long>>
     private void ask(String kind, int viewer, long segment, int count, int unreachable) {
         long home = id(boxes + viewer);
         AskEncoder ask = outbound.begin(new AskEncoder())
-                .outsiders(Outsiders.SPARES).tips((short) 0)
+                .outsiders(Outsiders.SPARES)
+                .tips((short) 0)
                 .number(++asks)
                 .segment(segment);
         ask.chunks(-1).count((short) count).connected((short) 0).neededUs(0).lineBytesPerS(6e6f);

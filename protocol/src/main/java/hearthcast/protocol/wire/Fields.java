@@ -1,8 +1,8 @@
 package hearthcast.protocol.wire;
 
-import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.auth.Grant;
+import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.EndpointDecoder;
 import hearthcast.protocol.message.EndpointEncoder;
 import hearthcast.protocol.message.PermitDecoder;
@@ -53,7 +53,8 @@ public final class Fields {
     }
 
     public static long veil(AnswerDecoder.GrantsDecoder grant) {
-        return (grant.address().high() & 0xffff) << Integer.SIZE | grant.address().low() >>> Integer.SIZE;
+        return (grant.address().high() & 0xffff) << Integer.SIZE
+                | grant.address().low() >>> Integer.SIZE;
     }
 
     public static Grant grant(long box, long holder, PermitDecoder from) {

@@ -1,8 +1,5 @@
 package hearthcast.protocol.wire;
 
-import hearthcast.protocol.message.TipDecoder;
-import hearthcast.protocol.message.LodgeDecoder;
-import hearthcast.protocol.message.LodgedDecoder;
 import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.AnswerDecoder;
 import hearthcast.protocol.message.CapacityDecoder;
@@ -10,6 +7,8 @@ import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.GroupSizeEncodingDecoder;
 import hearthcast.protocol.message.HeraldDecoder;
 import hearthcast.protocol.message.HighestTermDecoder;
+import hearthcast.protocol.message.LodgeDecoder;
+import hearthcast.protocol.message.LodgedDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.PollDecoder;
@@ -21,6 +20,7 @@ import hearthcast.protocol.message.ResideDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.StaleDecoder;
 import hearthcast.protocol.message.Standing;
+import hearthcast.protocol.message.TipDecoder;
 import hearthcast.protocol.message.TurnDecoder;
 import hearthcast.protocol.message.UnshelveDecoder;
 import hearthcast.protocol.message.Verdict;
@@ -77,7 +77,9 @@ final class Shapes {
     private static boolean hasContents(int type, DirectBuffer sealed, int at) {
         return switch (type) {
             case AckDecoder.TEMPLATE_ID ->
-                unsigned(sealed, Outbound.BODY_AT + AckDecoder.standingEncodingOffset()) <= Standing.ROLL_CALL.value() && (at == sealed.capacity() || group(sealed, at, AckDecoder.PorterDecoder.sbeBlockLength()) != BROKEN);
+                unsigned(sealed, Outbound.BODY_AT + AckDecoder.standingEncodingOffset()) <= Standing.ROLL_CALL.value()
+                        && (at == sealed.capacity()
+                                || group(sealed, at, AckDecoder.PorterDecoder.sbeBlockLength()) != BROKEN);
             case AnswerDecoder.TEMPLATE_ID -> {
                 int grants = group(sealed, at, AnswerDecoder.GrantsDecoder.sbeBlockLength());
                 int pass = group(sealed, grants, AnswerDecoder.PassDecoder.sbeBlockLength());

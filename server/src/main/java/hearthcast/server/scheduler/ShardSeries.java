@@ -57,6 +57,7 @@ final class ShardSeries {
             case REVIEWS -> counter("scheduler_reviews", "Reviews of boxes, by the holders of their grants.");
             case REVIEWS_BAD -> counter("scheduler_reviews_bad", "Reviews that blame a box.");
             case REVIEWS_BAD_HEEDED -> counter("scheduler_reviews_bad_heeded", "Bad reviews that counted in full.");
+            case ASKS_CROSSED -> counter("scheduler_asks_crossed", "Repeated asks that crossed a late answer.");
             case NOTICES -> counter("scheduler_notices", "Introductions that the shard sent to boxes itself.");
             case TIPS -> counter("scheduler_tips", "Introductions left to viewers and porters.");
             case TIPS_RETURNED -> counter("scheduler_tips_returned", "Those that it had to send after all.");

@@ -1,6 +1,5 @@
 package hearthcast.lab.bench.placement;
 
-import hearthcast.protocol.message.Router;
 import hearthcast.core.box.Membership;
 import hearthcast.core.box.Offer;
 import hearthcast.core.catalog.SegmentKey;
@@ -22,6 +21,7 @@ import hearthcast.protocol.message.AckDecoder;
 import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.OrderDecoder;
+import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.StockEncoder;
 import hearthcast.protocol.message.WelcomeDecoder;
 import hearthcast.protocol.wire.Inbound;
@@ -208,7 +208,8 @@ final class Boxes {
             box.onDigest(ack.digest());
             if (ack.limit() < ack.buffer().capacity()) {
                 AckDecoder.PorterDecoder offer = ack.porter().next();
-                boolean isOpen = fleet.isBox(offer.box()) && HomeLine.of(fleet.mix(), offer.box()).router() == Router.OPEN;
+                boolean isOpen = fleet.isBox(offer.box())
+                        && HomeLine.of(fleet.mix(), offer.box()).router() == Router.OPEN;
                 wire.counts.add(Count.WRONG_PAIR, isOpen ? 0 : 1);
                 box.truth.porter = offer.address();
             }
@@ -230,9 +231,7 @@ final class Boxes {
         Title title = Objects.requireNonNull(fleet.catalog().title(SegmentKey.title(grant.segment)));
         long reel = fleet.library().reel(grant.segment);
         wire.counts.increment(Count.GRANTS_CHECKED);
-        if (box == null
-                || grant.address != wire.addressOf(own)
-                || !box.opened(grant.term)) {
+        if (box == null || grant.address != wire.addressOf(own) || !box.opened(grant.term)) {
             wire.counts.increment(Count.WRONG_BOX);
         } else if (grant.shelved > 0 && !box.truth.shelves(title, grant.segment, grant.shelved)) {
             wire.counts.increment(Count.WRONG_SEGMENT);

@@ -1,10 +1,10 @@
 package hearthcast.lab.bench.placement;
 
-import hearthcast.protocol.message.EndpointEncoder;
 import hearthcast.core.reach.Punching;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Scatter;
 import hearthcast.protocol.message.CandidatesEncoder;
+import hearthcast.protocol.message.EndpointEncoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.Fields;
 import java.util.Collections;

@@ -27,7 +27,7 @@ final class Shown {
         into.putLong(at + 32, startByUs);
         into.putInt(at + 40, number);
         into.putShort(at + 44, (short) shelved);
- into.putShort(at + 46, (short) (isTipped ? 1 : 0));
+        into.putShort(at + 46, (short) (isTipped ? 1 : 0));
     }
 
     Shown read(DirectBuffer from, int at) {
@@ -38,7 +38,7 @@ final class Shown {
         startByUs = from.getLong(at + 32);
         number = from.getInt(at + 40);
         shelved = from.getShort(at + 44);
- isTipped = from.getShort(at + 46) != 0;
+        isTipped = from.getShort(at + 46) != 0;
         return this;
     }
 }

@@ -1,8 +1,8 @@
 package hearthcast.lab.bench.placement;
 
-import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.Counters;
 import hearthcast.protocol.Env;
+import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.wire.Outbound;
