@@ -5,7 +5,6 @@ import hearthcast.common.io.Hours;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalTime;
 import java.time.ZoneId;
 
 /** The part of each day in which origins may fill caches. */
@@ -26,7 +25,7 @@ public record FillHours(Hours hours, ZoneId zone) {
     }
 
     public boolean contains(long wallMs) {
-        return hours.contains(LocalTime.ofInstant(Instant.ofEpochMilli(wallMs), zone));
+        return hours.contains(Instant.ofEpochMilli(wallMs).atZone(zone).toLocalTime());
     }
 
     public Duration length() {
