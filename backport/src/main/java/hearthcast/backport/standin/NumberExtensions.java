@@ -2,10 +2,13 @@ package hearthcast.backport.standin;
 
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 
-/** For arithmetic and durations. */
+/** For arithmetic and time. */
 @Extensions
 public final class NumberExtensions {
     private NumberExtensions() {}
@@ -56,6 +59,11 @@ public final class NumberExtensions {
     @SuppressWarnings("JavaDurationGetSecondsToToSeconds")
     public static long toSeconds(Duration duration) {
         return duration.getSeconds();
+    }
+
+    @StaticOf(LocalTime.class)
+    public static LocalTime ofInstant(Instant instant, ZoneId zone) {
+        return instant.atZone(zone).toLocalTime();
     }
 
     public static boolean isPositive(Duration duration) {
