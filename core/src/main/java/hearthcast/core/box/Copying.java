@@ -76,7 +76,9 @@ final class Copying extends Download {
         if (nowUs < originUs() || chunksAtOrigin() != 0) {
             return false;
         } else if (pool.reel.isLive()) {
-            return holders() == 0 || (!boxAtHand && waitedUs > PATIENCE_US);
+            // A part that waited as long would reach the tree's viewers after they need it.
+            long patienceUs = pool.reel.isOfParts() ? Math.min(PATIENCE_US, pool.reel.periodUs()) : PATIENCE_US;
+            return holders() == 0 || (!boxAtHand && waitedUs > patienceUs);
         }
         return !boxAtHand
                 && !copier.isAtOrigin(rank)
