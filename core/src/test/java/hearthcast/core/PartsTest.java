@@ -153,6 +153,24 @@ class PartsTest {
     }
 
     @Test
+    void childrenOfAFullRootTurnToTheOriginWithinAPart() {
+        start(40, 4);
+        publish(1);
+        Set<Long> roots = roots();
+        stage.transport.transfers.clear();
+        stage.transport.script = each -> {
+            if (roots.contains(each.ticket.box())) {
+                each.finish(Transfer.End.BROKEN);
+            } else {
+                each.flow();
+            }
+        };
+        publish(2);
+
+        assertThat(roots()).anyMatch(box -> !roots.contains(box));
+    }
+
+    @Test
     void aDeepRelayThatHasAParentIsNotGivenARootWhenItAsksForMore() {
         origin = stage.origin(1_000_000);
         start(40, 8);

@@ -11,25 +11,36 @@ final class Feeding {
     /** One that could feed so many children, or send this share of what it advertises, is only overrun. Another would be too. */
     private static final int AMPLE_CHILDREN = 4;
 
-    private static final double AMPLE_SHARE = 0.5;
+    private static final double AMPLE_SHARE = 0.35;
 
-    private final long spanUs;
+    /** Children are held up if one bid in so many is late. Those that an origin has to serve soon stop bidding. */
+    private static final int LATE_BIDS = 4;
+
+    private final long periodUs;
+    private long storedUs;
     private long judgedUs;
     private boolean isSlow;
 
-    /** Since then: by how many its children's late bids outnumber the others, and what it has sent them less than it should. */
-    private int behind;
+    /** Since then: its children's bids, the late ones, and what it has sent them less than it should. */
+    private int bids;
 
+    private int lateBids;
     private double shortBytes;
 
     Feeding(long periodUs, long nowUs) {
-        spanUs = JUDGED_PERIODS * periodUs;
+        this.periodUs = periodUs;
         judgedUs = nowUs;
     }
 
-    /** A child has bid for a part that it presses for. One that keeps up bids for each while it is the relay's newest. */
-    void onPulled(boolean isNewest) {
-        behind += isNewest ? -1 : 1;
+    /** It has a new part of its best rung. */
+    void onStored(long nowUs) {
+        storedUs = nowUs;
+    }
+
+    /** A child has bid for a part that it presses for. A sound relay has served them all within half a part's length. */
+    void onPulled(boolean isNewest, long nowUs) {
+        bids++;
+        lateBids += isNewest && nowUs - storedUs < periodUs / 2 ? 0 : 1;
     }
 
     /** @param childBytesPerS what one child takes */
@@ -40,10 +51,11 @@ final class Feeding {
     }
 
     void look(long nowUs) {
-        if (nowUs - judgedUs >= spanUs) {
-            isSlow = behind > 0 && shortBytes > 0;
+        if (nowUs - judgedUs >= JUDGED_PERIODS * periodUs) {
+            isSlow = LATE_BIDS * lateBids > bids && shortBytes > 0;
             judgedUs = nowUs;
-            behind = 0;
+            bids = 0;
+            lateBids = 0;
             shortBytes = 0;
         }
     }
