@@ -25,6 +25,7 @@ import hearthcast.protocol.message.OrderDecoder;
 import hearthcast.protocol.message.SubscribeDecoder;
 import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Source;
+import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -352,6 +353,21 @@ class RelaysTest {
                 .isLessThanOrEqualTo(Reel.STRIPES * 8)
                 .isLessThan(most * 2 / 3);
         assertThatRelaysCarryTheTopRung();
+    }
+
+    @Test
+    void joinersAreNotNamedTheRelaysThatTheirOwnAsksEnlist() {
+        join(16);
+        publish(2, 4_000);
+        stage.sent.clear();
+        List<Long> named = IntStream.range(2_000, 2_012)
+                .mapToObj(serial -> new Puppet(stage, serial).list(LIVE + edge, ask -> ask.count((short) 3)))
+                .flatMap(List::stream)
+                .map(granted -> granted.address)
+                .toList();
+
+        assertThat(named).hasSize(12 * Sizes.MAX_GRANTS);
+        assertThat(stage.sent(OrderDecoder.TEMPLATE_ID)).isNotEmpty().noneMatch(order -> named.contains(order.to()));
     }
 
     @Test
