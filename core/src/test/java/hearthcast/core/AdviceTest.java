@@ -12,6 +12,7 @@ import hearthcast.protocol.auth.Rank;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +96,19 @@ class AdviceTest {
         }
         assertThat(tracks.subList(7, 10)).contains(1);
         assertThat(tracks.subList(12, 16)).as("of %s", tracks).containsOnly(0);
+    }
+
+    @Test
+    void itIsLoweredAtItsNextRequestIfHalfOfItsBoxesHaveLeftSinceTheLast() {
+        List<Integer> tracks = play(0, (sequence, advised) -> {
+            if (sequence == 6) {
+                stage.after(
+                        2_500_000, () -> IntStream.rangeClosed(1, 10).forEach(box -> stage.stop(Stage.address(box))));
+            }
+            return advised;
+        });
+        assertThat(tracks.subList(4, 9)).containsExactly(0, 0, 0, 0, 1);
+        assertThat(tracks.subList(12, SEGMENTS)).containsOnly(0);
     }
 
     @Test
