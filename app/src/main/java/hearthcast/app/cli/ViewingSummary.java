@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /** Words for what viewers get. A name ends its line, since it may have any length. */
 final class ViewingSummary {
-    private static final String FIGURES = "%8s %8s %11s %11s %8s";
-    private static final String HEADS = FIGURES.formatted("STALLED", "REFUSED", "DOWNGRADED", "RUNG", "START");
+    private static final String FIGURES = "%8s %8s %11s %11s %8s %10s";
+    private static final String HEADS = FIGURES.formatted("STALLED", "REFUSED", "DOWNGRADED", "RUNG", "START", "SHORTFALL");
 
     private ViewingSummary() {}
 
@@ -108,7 +108,9 @@ final class ViewingSummary {
         Optional<ViewRow> shared = (singled.isEmpty() ? row(rows, Kind.ALL, "").stream() : singled.stream())
                 .filter(row -> own.contains(row.cohort()) && row.isInTrouble() && row.troubledNetworks() > 1)
                 .findFirst();
-        return "Its players were stalled or refused. "
+        boolean isOnlyShort = Diary.figure(ViewFigure.STALLED_RATIO, diary.latest()) == 0
+                && !(Diary.figure(ViewFigure.REFUSED_RATIO, diary.latest()) > 0);
+        return (isOnlyShort ? "Its players were using up their buffers. " : "Its players were stalled or refused. ")
                 + shared.map(row -> "It is not alone: " + row.sentence() + ".")
                         .orElse(
                                 rows.stream().anyMatch(row -> row.networks() > row.troubledNetworks())
@@ -133,7 +135,8 @@ final class ViewingSummary {
                 shown("%.1f%%", 100 * of.applyAsDouble(ViewFigure.REFUSED_RATIO)),
                 shown("%.1f%%", 100 * of.applyAsDouble(ViewFigure.DOWNGRADED_RATIO)),
                 shown("%,.0f kbps", of.applyAsDouble(ViewFigure.RUNG_BYTES_PER_SECOND) / 125),
-                shown("%.1f s", of.applyAsDouble(ViewFigure.START_SECONDS)));
+                shown("%.1f s", of.applyAsDouble(ViewFigure.START_SECONDS)),
+ shown("%.1f%%", 100 * of.applyAsDouble(ViewFigure.SHORTFALL_RATIO)));
     }
 
     private static String shown(String format, double value) {

@@ -47,6 +47,7 @@ public final class Sitting {
 
     private final RecentViewing viewing;
     private final long openedMs;
+    private final Shortfall shortfall = new Shortfall();
     private int title;
     private long activeMs;
     private int openRequests;
@@ -155,9 +156,11 @@ public final class Sitting {
                 && (last == null
                         ? nowMs - waitingSinceMs > ORDINARY_START_MS
                         : nowMs > Math.max(dryMs, toldDryMs) && nowMs - waitingSinceMs > ORDINARY_SEEK_MS);
+        double missing = shortfall.next(viewing.intake().of(title), last == null ? 0 : last.lowestKbps(), nowMs);
         if (isStalled || (last != null && !isIdle(nowMs))) {
             viewing.add(title, ViewTally.WATCHED_MS, tickMs);
             viewing.add(title, ViewTally.STALLED_MS, isStalled ? tickMs : 0);
+            viewing.add(title, ViewTally.SHORTFALL_MS, Math.round(missing * tickMs));
         }
     }
 

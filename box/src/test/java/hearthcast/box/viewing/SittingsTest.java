@@ -7,6 +7,13 @@ import hearthcast.client.viewing.RecentViewing;
 import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewTally;
 import hearthcast.core.catalog.Title;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.protocol.auth.Ticket;
+import hearthcast.transport.media.Dialer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +25,17 @@ import org.junit.jupiter.api.Test;
 class SittingsTest {
     private static final Cmcd SILENT = new Cmcd("");
     private static final Title FILM = new Title(7, "film", List.of(), false, 0, 0);
+
+    private static final Dialer.Receiver NOBODY = new Dialer.Receiver() {
+        @Override
+        public void onBytes(ByteBuffer body) {}
+
+        @Override
+        public void onTurnedAway(boolean missing) {}
+
+        @Override
+        public void onBroken() {}
+    };
 
     private long clockMs;
     private final RecentViewing viewing = new RecentViewing(() -> clockMs);
@@ -134,6 +152,31 @@ class SittingsTest {
         assertThat(tallies()).containsOnlyKeys("starts");
     }
 
+    /** The lowest rung needs 25,000 bytes in each tick. The player has a minute in hand. */
+    @ParameterizedTest
+    @CsvSource({"17500, 500, 0.3", "26000, 500, 0", "5000, 100, 0"})
+    void aLineThatCannotCarryTheLowestRungShowsBeforeAnyStall(int bytes, int busyMs, double share) {
+        List<Dialer.Receiver> calls = new ArrayList<>();
+        Dialer line = viewing.intake().watching((_, _, _, _, receiver) -> {
+            calls.add(receiver);
+            return _ -> {};
+        });
+        Ticket ticket = new Ticket(1, 0, 0, 2, SegmentKey.of(FILM.id(), 2, 40), 0, 1, 0, 0, 0);
+        tuneIn("", 0);
+        while (clockMs < 20_000) {
+            give("bl=60000", (int) (clockMs / Sittings.TICK_MS), clockMs, clockMs);
+            clockMs += Sittings.TICK_MS - busyMs;
+            line.dial(0, ticket, 0, 1, NOBODY);
+            clockMs += busyMs;
+            calls.getLast().onBytes(ByteBuffer.allocate(bytes));
+            sittings.onTick(clockMs);
+        }
+
+        Map<String, Long> tallies = tallies();
+        assertThat(tallies).doesNotContainKey("stalled_ms");
+        assertThat(tallies.getOrDefault("shortfall_ms", 0L)).isEqualTo(Math.round(share * tallies.get("watched_ms")));
+    }
+
     @Test
     void anyTextReadsAsNumbersThatMakeSenseOrAsNone() {
         List<String> bits = List.of(
@@ -155,7 +198,7 @@ class SittingsTest {
     private void give(String cmcd, int number, long askedMs, long givenMs) {
         Cmcd said = new Cmcd(cmcd);
         Sitting sitting = sittings.onAsked("tv", FILM, said, Ask.MEDIA, askedMs);
-        sitting.onGiven(new Footage(number, 2_000, 400, true, ageMs, false), said, askedMs, givenMs);
+        sitting.onGiven(new Footage(number, 2_000, 400, 400, true, ageMs, false), said, askedMs, givenMs);
         sitting.onEnded(said, Ask.MEDIA, false, givenMs);
     }
 

@@ -22,7 +22,9 @@ public enum ViewTally {
     /** Live segments for which a player's delay is known. */
     LIVE_SEGMENTS,
     /** The sum of those delays. */
-    BEHIND_LIVE_MS;
+    BEHIND_LIVE_MS,
+    /** By how much the lowest rung came more slowly than it plays, while the home was fetching without a pause. */
+    SHORTFALL_MS;
 
     public static final int COUNT = values().length;
 }

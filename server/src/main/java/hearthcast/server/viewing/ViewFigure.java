@@ -12,7 +12,8 @@ public enum ViewFigure {
     RUNG_BYTES_PER_SECOND(125, 100_000, "The mean rung."),
     STALLS_PER_SECOND(1_000, 1.0 / 1_000, "Times that a buffer ran dry, for each viewer."),
     START_SECONDS(1e-3, 60_000, "The mean time to the first picture."),
-    BEHIND_LIVE_SECONDS(1e-3, 60_000, "The mean delay of live viewers who have not paused.");
+    BEHIND_LIVE_SECONDS(1e-3, 60_000, "The mean delay of live viewers who have not paused."),
+    SHORTFALL_RATIO(1, 1, "The share of the lowest rung's rate that does not arrive. Viewers stall once their buffers are spent.");
 
     static final int COUNT = values().length;
 
@@ -39,7 +40,7 @@ public enum ViewFigure {
     double of(ToDoubleFunction<ViewTally> tallies) {
         double requests = tallies.applyAsDouble(ViewTally.REQUESTS);
         double over = switch (this) {
-            case STALLED_RATIO, STALLS_PER_SECOND -> tallies.applyAsDouble(ViewTally.WATCHED_MS);
+            case STALLED_RATIO, SHORTFALL_RATIO, STALLS_PER_SECOND -> tallies.applyAsDouble(ViewTally.WATCHED_MS);
             case REFUSED_RATIO -> requests;
             case DOWNGRADED_RATIO, RUNG_BYTES_PER_SECOND -> requests - tallies.applyAsDouble(ViewTally.REFUSED);
             case START_SECONDS -> tallies.applyAsDouble(ViewTally.STARTS);
@@ -47,6 +48,7 @@ public enum ViewFigure {
         };
         ViewTally counted = switch (this) {
             case STALLED_RATIO -> ViewTally.STALLED_MS;
+            case SHORTFALL_RATIO -> ViewTally.SHORTFALL_MS;
             case REFUSED_RATIO -> ViewTally.REFUSED;
             case DOWNGRADED_RATIO -> ViewTally.DOWNGRADED;
             case RUNG_BYTES_PER_SECOND -> ViewTally.RUNGS_KBPS;

@@ -110,7 +110,10 @@ public record ViewRow(Cohort cohort, Map<String, Double> figures) {
     public String sentence() {
         boolean isRefused = get(ViewFigure.REFUSED_RATIO) >= Votes.NOTABLE_TROUBLE;
         List<String> harms = new ArrayList<>();
-        if (get(ViewFigure.STALLED_RATIO) >= Votes.NOTABLE_TROUBLE || !isRefused) {
+        boolean isStalled = get(ViewFigure.STALLED_RATIO) >= Votes.NOTABLE_TROUBLE;
+        if (!isStalled && get(ViewFigure.SHORTFALL_RATIO) > Math.max(Votes.NOTABLE_TROUBLE / 2, get(ViewFigure.STALLED_RATIO))) {
+            harms.add("get the lowest rung %d%% too slowly, and will stall once their buffers are spent".formatted(Math.round(100 * get(ViewFigure.SHORTFALL_RATIO))));
+        } else if (isStalled || !isRefused) {
             harms.add("are stalled for %d%% of the time".formatted(Math.round(100 * get(ViewFigure.STALLED_RATIO))));
         }
         if (isRefused) {
@@ -132,8 +135,8 @@ public record ViewRow(Cohort cohort, Map<String, Double> figures) {
         Map<String, String> help = new HashMap<>(Map.of(
                 VIEWERS, "Players that are playing or waiting to, estimated from homes' samples.",
                 NETWORKS, "Networks in the sample. Each has one vote in the other figures.",
-                TROUBLED_NETWORKS, "Those that are stalled or refused for a twentieth of the time or more.",
-                TROUBLE, "The mean of networks' shares stalled or refused, whichever is more.",
+                TROUBLED_NETWORKS, "Those that are stalled, refused or short for a twentieth of the time or more.",
+                TROUBLE, "The mean of networks' shares stalled, refused or short, whichever is most.",
                 RANK, "1 for the worst of its kind.",
                 ALARM, "1 while so many networks are in trouble that it is neither a liar nor chance."));
         Stream.of(ViewFigure.values()).forEach(figure -> help.put(figure.label(), figure.help()));

@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
  * @param voters how many networks have each figure
  */
 record Votes(double networks, double troubled, double trouble, double[] sums, double[] voters) {
-    /** Of time stalled or of requests refused. Viewers leave at far less, but one short stall in a sample is as much. */
+    /** Of time stalled, of requests refused, or of the lowest rung missing. Viewers leave at far less, but one short stall in a sample is as much. */
     static final double NOTABLE_TROUBLE = 0.05;
 
     /** A lower rung may be the player's own choice, so by itself it only ranks. */
@@ -76,7 +76,7 @@ record Votes(double networks, double troubled, double trouble, double[] sums, do
         }
         double trouble = Math.max(
                 Math.max(sums[ViewFigure.STALLED_RATIO.ordinal()], sums[ViewFigure.REFUSED_RATIO.ordinal()]),
-                TROUBLE_OF_DOWNGRADE * sums[ViewFigure.DOWNGRADED_RATIO.ordinal()]);
+                Math.max(sums[ViewFigure.SHORTFALL_RATIO.ordinal()], TROUBLE_OF_DOWNGRADE * sums[ViewFigure.DOWNGRADED_RATIO.ordinal()]));
         return new Votes(1, trouble >= NOTABLE_TROUBLE ? 1 : 0, trouble, sums, voters);
     }
 }

@@ -4,7 +4,7 @@ import { $, el, mbps, number, percent } from "./page.js";
 import { MOST_LOWERED } from "./verdict.js";
 
 const KINDS = { ALL: "All viewers", REGION: "Regions", ISP: "ISPs", RELEASE: "Releases", TITLE: "Titles" };
-const COLUMNS = ["", "Viewers", "Stalled", "Stalls an hour", "Refused per 100,000", "Downgraded", "Mean rung", "Start", "Behind live", "Networks in trouble"];
+const COLUMNS = ["", "Viewers", "Stalled", "Stalls an hour", "Refused per 100,000", "Shortfall", "Downgraded", "Mean rung", "Start", "Behind live", "Networks in trouble"];
 const FIRST_SHOWN = 3;
 
 /** As control judges it. */
@@ -21,6 +21,7 @@ function row({ cohort, figures: v }) {
     cell(percent(v.stalled_ratio), grave(v.stalled_ratio)),
     cell(number(3600 * v.stalls_per_second)),
     cell(number(1e5 * v.refused_ratio), grave(v.refused_ratio)),
+    cell(percent(v.shortfall_ratio), grave(v.shortfall_ratio)),
     cell(percent(v.downgraded_ratio), v.downgraded_ratio > MOST_LOWERED && "warn"),
     cell(number(mbps(v.rung_bytes_per_second), " Mbps")),
     cell(number(v.start_seconds, " s")),
