@@ -16,7 +16,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +199,36 @@ class PublishedPartsTest extends ChannelStage {
         awaitParts("1.0 INNER b0", "1.1 LAST b1", "2.0 INNER c0", "2.0 INNER c0");
         int next = TrackParts.in(index()).get(TRACK).nextPart();
         assertThat(cluster.stored.lastKey()).isEqualTo(SegmentKey.of(0, Track.partsOf(TRACK), next));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, PUBLISHING", "false, STANDING_BY"})
+    void aStandbyTakesOverAsSoonAsItHasASegmentWhosePartsStopped(boolean haveStopped, LiveChannel.State state)
+            throws Exception {
+        LiveChannel first = goOnAir();
+        LiveChannel standby = start(encoder, "v.m3u8", true);
+        pass(2 * STEP_MS);
+        segment("b");
+        awaitParts("1.0 INNER b0", "1.1 LAST b1");
+        pass(STEP_MS);
+        running.remove(first);
+        TitleIndex last = index();
+        // With parts of a quarter of a second.
+        long key = cluster.stored.floorKey(SegmentKey.of(0, TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
+        var notes = TrackParts.notes(last.playlists(), Map.of(TRACK, new TrackParts(250_000, List.of(), 2, 50)));
+        cluster.stored.put(key + 1, last.with(last.playlists(), last.files(), notes, last.pages()).toBytes());
+
+        for (int place = 0; place < 4; place++) {
+            if (place == 0 || !haveStopped) {
+                var header = new PartHeader(2, place, 250_000, false, PartHeader.Role.INNER);
+                cluster.stored.put(SegmentKey.of(0, Track.partsOf(TRACK), 50 + place), header.before(new byte[1]));
+            }
+            pass(SEGMENT_MS / 4);
+        }
+        segment("c");
+        pass(3 * STEP_MS);
+
+        assertThat(states.get(standby)).isEqualTo(state);
     }
 
     @Test

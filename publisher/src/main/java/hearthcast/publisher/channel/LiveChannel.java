@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One publisher of a live channel, which either publishes or stands by.
  *
  * <p>Publishers do not talk to each other. A standby watches what the origins hold. When that has stood still for longer
- * than a segment while its own encoder has moved on, it carries on from the last index. That covers a dead publisher and
+ * than a segment, or its parts for a few, while its own encoder has moved on, it carries on from the last index. That covers a dead publisher and
  * a dead encoder alike. A waiting publisher only looks at its encoder's manifests, and takes a segment only if that continues
  * the channel's last one or was seen to appear since: anything else may be of any age.
  *
@@ -157,6 +157,7 @@ public final class LiveChannel {
     private @Nullable TitleIndex known;
 
     private PageCache pages = new PageCache();
+    private PartWatch parts = new PartWatch();
     private long renewMs;
     private boolean seesOrigins;
 
@@ -580,6 +581,7 @@ public final class LiveChannel {
         newest = Map.of();
         known = null;
         pages = new PageCache();
+        parts = new PartWatch();
         successor = null;
         reunited = null;
         unread = null;
@@ -632,7 +634,10 @@ public final class LiveChannel {
             }
         }
         int paceMs = watched.tracks().get(TrackLayout.INDEX_TRACK).segmentMs();
-        if (nowMs - sinceMs < quietMs(paceMs) || (!adopted && !adopt(watched, nowMs))) {
+        if (watched.hasParts()) {
+            parts.look(destination, newest, nowMs);
+        }
+        if ((nowMs - sinceMs < quietMs(paceMs) && !parts.areLate(nowMs)) || (!adopted && !adopt(watched, nowMs))) {
             return;
         }
         // Both may read one encoder, which has only now gone on. The other publisher gets the first turn.
@@ -643,9 +648,13 @@ public final class LiveChannel {
             env.background().execute(new FutureTask<>(this::isStillCurrent));
         }
         readyMs = hasNews || leaps ? Math.min(readyMs, nowMs) : Long.MAX_VALUE;
+        // Only the same encoder shows that there were parts to be had.
+        boolean isDue = parts.haveStopped(nowMs) && stream.source().wroteAdopted()
+                ? nowMs - readyMs >= (parts.isInSegment() ? WATCH_EVERY_MS : LEAST_GRACE_MS)
+                : nowMs - readyMs >= Math.max(LEAST_GRACE_MS, paceMs / 4)
+                        && nowMs - sinceMs >= quietMs(stream.source().segmentMs());
         if (hasNews
-                && nowMs - readyMs >= Math.max(LEAST_GRACE_MS, paceMs / 4)
-                && nowMs - sinceMs >= quietMs(stream.source().segmentMs())
+                && isDue
                 && (stream.hasTaken()
                         || nowMs - sinceMs
                                 >= (LiveStream.LIFE_SIGN_SEGMENTS + 1L)
