@@ -119,14 +119,6 @@ final class SourceOptions {
     @Option(names = "--stored-opening", description = "A live MPD's first period has files older than its start.")
     boolean storedOpening;
 
-    /**
-     * Brings DASH players to 3 to 5 s behind the encoder, from about 8. Off, since dash.js may freeze at an encoder's restart.
-     * Turn it on for one packager, where the delay
-     * matters more than a reload. See journal/parts.md.
-     */
-    @Option(names = "--dash-parts", description = "Publishes a low-latency MPD's chunks as they are made.")
-    boolean dashParts;
-
     Input input(List<String> manifests, ClusterDir cluster) {
         if (copyKeys && leaveKeys) {
             throw new BadInput("--copy-keys goes without --leave-keys");
@@ -141,9 +133,7 @@ final class SourceOptions {
                 Flag.ACCEPT_UNFRAMED,
                 acceptUnframed,
                 Flag.STORED_OPENING,
-                storedOpening,
-                Flag.DASH_PARTS,
-                dashParts);
+                storedOpening);
         return new Input(
                 manifests,
                 SourceAccess.of(Input.url(manifests.getFirst()), hosts, headers.all(), HeaderOptions.text(authorities)),

@@ -9,6 +9,7 @@ import hearthcast.core.catalog.Track;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,24 @@ final class AutoStreams {
         return isAuto && found instanceof Found.File top && !top.pieces().isEmpty()
                 ? choose(top, target.file(), rungs(title, request), request)
                 : found;
+    }
+
+    /**
+     * Gives a page's live MPD its automatic streams. A film's player can be steered, since segments are in hand for that. Call it
+     * last, so that they copy all that their representations have been given.
+     */
+    Found addToMpd(Found found, Title title, Request request) {
+        Contents last = titles.open(title).lastIndex();
+        if (!(found instanceof Found.Text(Document document, String query))
+                || !document.isXml()
+                || !title.live()
+                || last == null
+                || request.player() != Player.SCRIPT
+                || !request.isOfferedAuto()) {
+            return found;
+        }
+        Set<Integer> offered = titles.open(title).mixture().offered(new Rungs(title, last.index()));
+        return offered.isEmpty() ? found : new Found.Text(document.edited(() -> new AutoMpd(offered::contains)), query);
     }
 
     /**
@@ -162,6 +181,10 @@ final class AutoStreams {
 
     private @Nullable List<Piece> initialization(Rungs now, int track, String name, Request request)
             throws Unavailable, InterruptedException {
+        String own = Contents.initializationOf(request.target().published().path(), track);
+        if (own != null) {
+            return titles.pages().file(now.title(), now.index(), own, null, request.patience());
+        }
         List<Piece> paged = titles.pages().initialization(now, track, name, request.patience());
         List<Piece> map = paged != null ? paged : now.initialization(track, name);
         Rungs before = map == null ? titles.open(now.title()).mixture().shownBefore() : null;

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An index in memory, with those of its playlists that have been made ready to send. Thread-safe. */
 final class Contents {
-    /** A live MPD's segment, by its folder and time. */
+    /** A live MPD's segment, by its folder, period and time. */
     private static final Pattern TIMED =
-            Pattern.compile("(" + TrackLayout.LIVE_MPD_FOLDER + ".*/)([0-9]{1,18})\\.\\w+");
+            Pattern.compile("(" + TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/.*/)([0-9]{1,18})\\.\\w+");
 
     private static final Pattern RANGE = Pattern.compile("([0-9]{1,18})(?:@([0-9]{1,18}))?");
 
@@ -159,7 +159,29 @@ final class Contents {
                 && index.files().keySet().stream()
                         .map(TIMED::matcher)
                         .filter(name -> name.matches() && name.group(1).equals(asked.group(1)))
-                        .allMatch(name -> Long.parseLong(name.group(2)) < Long.parseLong(asked.group(2)));
+                        .allMatch(name -> Long.parseLong(name.group(3)) < Long.parseLong(asked.group(3)));
+    }
+
+    /** Whether this would be a live MPD's segment, had the channel not ended without it, or gone on to a later one or a later period. */
+    boolean hasPassedOver(String path) {
+        Matcher asked = TIMED.matcher(path);
+        return !index.files().containsKey(path)
+                && asked.find()
+                && (index.hasEnded()
+                        || index.files().keySet().stream()
+                                .map(TIMED::matcher)
+                                .filter(Matcher::find)
+                                .anyMatch(name -> isLater(name, asked, name.group(1).equals(asked.group(1)) ? 3 : 2)));
+    }
+
+    /** The name of this track's initialisation in the period of a live MPD's segment, or null for any other file. */
+    static @Nullable String initializationOf(String path, int track) {
+        Matcher timed = TIMED.matcher(path);
+        return timed.find() ? path.substring(0, timed.end(2)) + "/" + track + "/" + TrackLayout.LIVE_MPD_INITIALIZATION : null;
+    }
+
+    private static boolean isLater(Matcher name, Matcher other, int group) {
+        return Long.parseLong(name.group(group)) > Long.parseLong(other.group(group));
     }
 
     @Nullable

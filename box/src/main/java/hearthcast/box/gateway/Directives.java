@@ -27,13 +27,16 @@ record Directives(long number, long place) {
         return number >= 0;
     }
 
-    /** A place beyond a segment's last means the next one's first. {@code open} parts follow the playlist's last segment. */
+    /**
+     * A place beyond a segment's last means the next one's first. {@code open} parts follow the playlist's last segment. After one
+     * without parts hls.js asks for all of the next, and would run dry while it waited, so there the first part will do.
+     */
     boolean areMetBy(PartedPlaylist playlist, int open) {
         long behind = playlist.nextNumber() - number;
         int last = playlist.lastParts().size();
         return behind == 1
                 ? last == 0 || place < last || open > 0
-                : behind > 1 || (behind == 0 && place != ABSENT && place < open) || !blocks();
+                : behind > 1 || (behind == 0 && (place != ABSENT || last == 0) && Math.max(0, place) < open) || !blocks();
     }
 
     /** More than two segments ahead, or than the Advance Part Limit, which is 3 s and at least three parts. */

@@ -15,6 +15,7 @@ import hearthcast.core.catalog.Track;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,9 @@ final class EditionParts {
 
     /** By each ladder's top track, the furthest segment that a player has asked for. */
     private final Map<Integer, Long> played = new ConcurrentHashMap<>();
+
+    /** By each ladder's top track, whether the last request was for an automatic stream. */
+    private final Map<Integer, Boolean> areChosen = new ConcurrentHashMap<>();
 
     private final Map<Integer, Long> askedNs = new ConcurrentHashMap<>();
 
@@ -205,7 +209,7 @@ final class EditionParts {
         int lowest = lowestAlike(name.track());
         int before = known == null ? Track.NONE : known.firstTrack();
         boolean hasChoice =
-                name.isAuto() && before == Track.NONE && lowest != name.track() && seamless.contains(name.track());
+                name.isAuto() && before == Track.NONE && lowest != name.track() && seamless.contains(top(name.track()));
         int fixed = before == Track.NONE ? Track.partsOf(name.track()) : before;
         GrowingSegment begun =
                 new GrowingSegment(this, name.segment(), first, hasChoice ? Track.NONE : fixed, Track.partsOf(lowest));
@@ -227,12 +231,19 @@ final class EditionParts {
         Thread.startVirtualThread(() -> begun.follow(
                 !isAwaited
                         ? Track.partsOf(lowest)
-                        : hasChoice ? Track.partsOf(advised(name.track(), name.segment())) : fixed));
+                        : hasChoice ? Track.partsOf(chosen(name.track(), name.segment())) : fixed));
         return begun;
     }
 
     synchronized @Nullable GrowingSegment followed(PartName name) {
         return growing.get(name.at(0));
+    }
+
+    /** By their first parts, those of this stream that are or were followed. */
+    synchronized Map<PartName, GrowingSegment> followed(int track, boolean isAuto) {
+        Map<PartName, GrowingSegment> own = new HashMap<>(growing);
+        own.keySet().removeIf(name -> name.track() != track || name.isAuto() != isAuto);
+        return own;
     }
 
     /** That of this part's segment, which is followed from now on. */
@@ -249,6 +260,11 @@ final class EditionParts {
                 (last, now) -> SegmentKey.sequence(last) > sequence ? last : now);
     }
 
+    /** A player asks for this ladder's media, on an automatic stream or on a rung. */
+    void onStream(int track, boolean isAuto) {
+        areChosen.put(top(track), isAuto);
+    }
+
     /** Whether this segment comes in parts, or is likely to. */
     boolean covers(int track, int sequence) {
         TrackParts parts = stated.get(track);
@@ -256,6 +272,16 @@ final class EditionParts {
         return parts != null
                 && (sequence >= parts.nextSegment()
                         || (one != null && parts.nextPart() - one.firstPart() <= RELAYED_PARTS));
+    }
+
+    /** The same as {@link #advised}, for the automatic stream of any rung, which gives none above its own. */
+    int chosen(int track, int sequence) {
+        Title title = fetcher.catalog().title(id);
+        if (title == null || isLate(new PartName(track, true, sequence, 0))) {
+            return title == null ? track : title.lowest(track);
+        }
+        int advised = advised(title.top(track), sequence);
+        return title.rungsBelow(advised) < title.rungsBelow(track) ? advised : track;
     }
 
     /** The rung of this ladder whose parts are likely to come in time. Blocks. */
@@ -366,7 +392,7 @@ final class EditionParts {
                 .map(SegmentKey::track)
                 .filter(this::isPlayed)
                 .flatMap(track -> Stream.ofNullable(now.get(track))
-                        .map(parts -> new PartName(track, false, parts.nextSegment(), 0)))
+                        .map(parts -> new PartName(track, areChosen.getOrDefault(top(track), false), parts.nextSegment(), 0)))
                 .toList();
     }
 

@@ -9,6 +9,8 @@ import hearthcast.core.catalog.Track;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class GrowingSegment {
     private final EditionParts source;
     private final int sequence;
     private final int lowest;
+    private final Map<String, Long> numbers = new ConcurrentHashMap<>();
     private volatile Progress progress = new Progress(List.of(), Stage.GROWING);
     private volatile long watchedNs = System.nanoTime();
     private volatile long grewNs = System.nanoTime();
@@ -70,6 +73,16 @@ final class GrowingSegment {
         this.lowest = lowest;
         this.firstTrack = firstTrack;
         nextNumber = firstNumber;
+    }
+
+    /** A playlist has listed its parts under this media sequence number. */
+    void onShown(String playlist, long number) {
+        numbers.put(playlist, number);
+    }
+
+    /** That number, or -1. */
+    long shownAs(String playlist) {
+        return numbers.getOrDefault(playlist, -1L);
     }
 
     int firstTrack() {

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.transform.TransformerException;
@@ -31,6 +32,9 @@ final class LiveMpd {
 
     /** A representation that is more segments behind than this has stopped. */
     private static final int LAG_SEGMENTS = 2;
+
+    /** dash.js gets over one of up to 0.3 s, less what it leaves unplayed at its buffer's end. */
+    private static final int LEAST_HOLE_MS = 200;
 
     /** Sound is cut at its own frames, so its segments' lengths take turns. */
     private static final int RECENT_RUNS = 4;
@@ -173,11 +177,23 @@ final class LiveMpd {
      *     They count their delay from there, so that grows by as much.
      */
     boolean markEarlyEnds(boolean hasStopped) {
+        return markEarlyEnds(hasStopped, period -> (LAG_SEGMENTS + 1) * period.segmentMs());
+    }
+
+    /**
+     * The same before any hole that dash.js would notice. At the edge it runs dry there before the next period has come. If that
+     * is under 1.5 s away, it seeks to it, is held at its buffer's end, and waits for good for that seek to finish.
+     */
+    boolean endPeriodsBeforeHoles() {
+        return markEarlyEnds(false, _ -> LEAST_HOLE_MS);
+    }
+
+    private boolean markEarlyEnds(boolean hasStopped, ToLongFunction<Period> leastHoleMs) {
         List<Period> periods = periods();
         boolean any = false;
         for (int i = 0; i < periods.size(); i++) {
             Period period = periods.get(i);
-            long beyondMs = period.endMs() + (LAG_SEGMENTS + 1) * period.segmentMs();
+            long beyondMs = period.endMs() + leastHoleMs.applyAsLong(period);
             boolean isLast = i + 1 == periods.size();
             boolean precedesPage = period.element.getNextSibling() instanceof ProcessingInstruction;
             if (period.endMs() > period.startMs
@@ -225,13 +241,13 @@ final class LiveMpd {
     }
 
     /** Asks players to stay so far behind, and to reload so often. They go by the packager's clock if it names one, or else by this one. */
-    void describeLowLatency(long delayMs, long updateMs, Instant now) {
+    void describeLowLatency(long delayMs, long mostMs, long updateMs, Instant now) {
         root.setAttribute("suggestedPresentationDelay", duration(delayMs));
         root.setAttribute(UPDATE, duration(updateMs));
         Element service = element("ServiceDescription", Map.of("id", "0"));
         // It has no target, which Shaka Player would add to the delay.
-        service.appendChild(element("Latency", Map.of("max", Long.toString(2 * delayMs))));
-        service.appendChild(element("PlaybackRate", Map.of("min", "0.96", "max", "1.04")));
+        service.appendChild(element("Latency", Map.of("max", Long.toString(mostMs))));
+        service.appendChild(element("PlaybackRate", Map.of("min", "0.96", "max", "1.1")));
         root.insertBefore(service, periods().getFirst().element);
         if (Dom.children(root, "UTCTiming").isEmpty()) {
             String time = now.truncatedTo(ChronoUnit.MILLIS).toString();

@@ -31,12 +31,13 @@ final class LowLatency {
         if (part != null && title.hasParts(part.track())) {
             return new Found.Parts(title, opened, part, false);
         }
-        PartName first = vigil.announced().find(target.path());
+        Target own = target.isSurelyAuto() ? target.published() : target;
+        PartName first = vigil.announced().find(own.path());
         if (first != null
                 && takesChunks(request)
                 && !vigil.isSuperseded()
-                && !vigil.anyIndex(request.patience()).index().files().containsKey(target.file())) {
-            return new Found.Parts(title, opened, first, true);
+                && !vigil.anyIndex(request.patience()).index().files().containsKey(own.file())) {
+            return new Found.Parts(title, opened, first.chosen(target.isSurelyAuto()), true);
         }
         if (!mayTakeParts(request)) {
             return streams.find(title, request);

@@ -18,6 +18,12 @@ final class LowLatencyDash {
     /** For a part's way from the packager through the relays, and for one that is late. */
     private static final int DELIVERY_MS = 1_250;
 
+    /**
+     * Shaka Player counts a greatest latency from where it should play, not from the encoder, and catches up only beyond that.
+     * dash.js ignores one that comes without a target, and catches up anyway.
+     */
+    private static final int SHAKAS_SLACK_MS = 200;
+
     /** dash.js reloads no more than once a second. */
     private static final Duration BETWEEN_RELOADS = Duration.ofMillis(1_200);
 
@@ -64,10 +70,12 @@ final class LowLatencyDash {
                 }
             }
         }
+        boolean hasHole = mpd.endPeriodsBeforeHoles();
         if (partMs == 0) {
-            return shown;
+            return hasHole ? shown.withText(mpd.text()) : shown;
         }
-        mpd.describeLowLatency(PartedPlaylist.HOLD_BACK_PARTS * partMs + DELIVERY_MS, partMs, now);
+        long delayMs = PartedPlaylist.HOLD_BACK_PARTS * partMs + DELIVERY_MS;
+        mpd.describeLowLatency(delayMs, request.isPage() ? SHAKAS_SLACK_MS : 2 * delayMs, partMs, now);
         return shown.withText(mpd.text());
     }
 
@@ -85,8 +93,8 @@ final class LowLatencyDash {
     }
 
     private boolean isNews(PartName first) {
-        return !vigil.announced()
-                .has(parts.progress(first).parts().isEmpty() ? first.inSegment(first.segment() - 1) : first);
+        int segment = first.segment() - (parts.progress(first).parts().isEmpty() ? 1 : 0);
+        return !vigil.announced().has(first.chosen(false).inSegment(segment));
     }
 
     private boolean isBeginningNear(PartName first) {

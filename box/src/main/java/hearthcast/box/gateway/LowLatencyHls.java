@@ -6,6 +6,9 @@ import hearthcast.client.index.TrackParts.Parted;
 import hearthcast.client.index.Uris;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class LowLatencyHls {
     private static final int MOST_TARGET_DURATIONS = 3;
 
+    /** A reload that does not block says nothing of what its player has seen. */
+    private static final int RECENT_SEGMENTS = 2;
+
     private static final double STILL_PARTS = 2.5;
+
+    private static final Duration STILL_HOLD = Duration.ofSeconds(2);
 
     private static final Duration CATCH_UP = Duration.ofSeconds(2);
 
@@ -51,6 +59,14 @@ final class LowLatencyHls {
             return "_HLS_msn and _HLS_part are whole numbers, and the second needs the first";
         }
         stoodStill = !directives.blocks() && standsStill(playlist);
+        if (stoodStill) {
+            // hls.js would otherwise look only once a second, and miss a standby's takeover by most of that.
+            Contents still = contents;
+            PartedPlaylist stopped = playlist;
+            contents = vigil.hold(
+                    request.patience(), STILL_HOLD, next -> !next.equals(still) || !standsStill(stopped), _ -> true);
+            playlist = Objects.requireNonNullElse(contents.parted(title, path), playlist);
+        }
         if (!directives.blocks()) {
             catchUp(playlist);
         } else if (isFarAhead(contents)) {
@@ -81,20 +97,41 @@ final class LowLatencyHls {
         }
         boolean isStill = vigil.isSuperseded() || (stoodStill && standsStill(playlist));
         Progress open = isStill ? Progress.NONE : open(playlist);
-        return overlapping(playlist, contents).write(shown, isAuto, open, mayHint, reports(contents, playlist, open));
+        PartName next = playlist.next(isAuto);
+        GrowingSegment growing = next == null || open.parts().isEmpty() ? null : parts.followed(next);
+        if (growing != null) {
+            growing.onShown(path, playlist.nextNumber());
+        }
+        return playlist.write(
+                shown, isAuto, seenGrowing(playlist, contents), open, mayHint, reports(contents, playlist, open));
     }
 
     /**
-     * After an outage a playlist leaps ahead. Shaka Player reads it again only from its first part, and would wait for good for the
-     * end of the segment that it last saw growing. So the parts of the one before that are listed once more.
+     * By how many segments follow theirs, the parts of those that this player may last have seen growing. Shaka Player waits for good
+     * for such a segment's end, unless a playlist lists it whole with its parts, and hls.js fetches it again. The index may not
+     * state them: after an outage they are too old, and after a takeover or a slow upload they were never confirmed.
      */
-    private PartedPlaylist overlapping(PartedPlaylist playlist, Contents contents) {
+    private Map<Integer, Parted> seenGrowing(PartedPlaylist playlist, Contents contents) {
+        Map<Integer, Parted> seen = new HashMap<>();
         PartName next = playlist.next(isAuto);
-        long sequence = next == null || !directives.blocks()
-                ? -1
-                : next.segment() - (playlist.nextNumber() - directives.number()) - 2;
-        Parted older = sequence < 0 ? null : parts.listed(playlist.track(), (int) sequence);
-        return older == null ? playlist : playlist.with(older, new Rungs(title, contents.index()), path);
+        // Shaka Player reads a playlist again from its first part, so parts of any segment before that one will do.
+        int leap = Math.clamp(playlist.nextNumber() - directives.number() + 1, 0, Integer.MAX_VALUE);
+        Parted older = next == null || !directives.blocks() ? null : parts.listed(next.track(), next.segment() - 1 - leap);
+        if (older != null && playlist.lists(leap, older.sequence(), new Rungs(title, contents.index()), path)) {
+            seen.put(leap, older);
+        }
+        parts.followed(playlist.track(), isAuto).forEach((first, segment) -> {
+            long number = segment.shownAs(path);
+            long back = playlist.nextNumber() - 1 - number;
+            boolean isAtIssue = back < RECENT_SEGMENTS || number == directives.number() || number == directives.number() - 1;
+            if (number >= 0 && back >= 0 && isAtIssue) {
+                Parted parted = playlist.finished((int) back, first, segment.progress(), parts.listed(first.track(), first.segment()), new Rungs(title, contents.index()), path);
+                if (parted != null) {
+                    seen.put((int) back, parted);
+                }
+            }
+        });
+        return seen;
     }
 
     /**

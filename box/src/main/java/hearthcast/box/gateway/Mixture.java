@@ -10,6 +10,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,14 @@ final class Mixture {
 
     private SoftReference<@Nullable Rungs> shown = new SoftReference<>(null);
     private SoftReference<@Nullable Rungs> shownBefore = shown;
+
+    private final Set<Integer> offered = new HashSet<>();
+
+    /** The tracks that have had a choice of rungs. An MPD's players settle on its representations, so none is taken back. */
+    synchronized Set<Integer> offered(Rungs rungs) {
+        IntStream.range(0, rungs.title().tracks().size()).filter(rungs::hasChoice).forEach(offered::add);
+        return Set.copyOf(offered);
+    }
 
     /** A live MP4 playlist is written from these. */
     @SuppressWarnings("ReferenceEquality")

@@ -6,7 +6,6 @@ import hearthcast.box.gateway.GrowingSegment.Stage;
 import hearthcast.client.Fetched;
 import hearthcast.client.directory.Played;
 import hearthcast.client.index.Piece;
-import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackParts.Parted;
 import hearthcast.client.index.TrackParts.Stated;
 import hearthcast.common.io.Crc;
@@ -21,10 +20,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +45,18 @@ final class PartAnswer {
     private final PartName name;
     private final boolean isSegment;
     private final Request request;
+
+    /** The index's name for a growing segment, on the rung that was asked for. */
+    private final String file;
+
     private final Reply reply;
     private final Memory memory;
     private final ObjLongConsumer<GatewayCounter> counters;
     private final Played played;
     private final PartPace pace;
+
+    /** Of a growing segment's own, without an initialisation. */
+    private int sentBytes;
 
     PartAnswer(
             OpenTitles.Found.Parts found,
@@ -68,6 +74,7 @@ final class PartAnswer {
         opened = found.opened();
         name = found.name();
         isSegment = found.isSegment();
+        file = (isSegment && name.isAuto() ? request.target().published() : request.target()).file();
         parts = opened.playback().parts();
         vigil = opened.vigil();
         pace = new PartPace(title, parts, name);
@@ -75,16 +82,17 @@ final class PartAnswer {
 
     void send() throws IOException, InterruptedException, Unavailable {
         parts.onPlayed(name.track(), name.segment());
-        if (isSegment && isAbandoned(rungs().index())) {
-            // dash.js and Shaka Player take any failure for a passing one, and stand still while they try again.
-            reply.noContent();
-            return;
-        }
+        parts.onStream(name.track(), name.isAuto());
         try (Memory.Share room = memory.take(
                 SegmentKey.of(title.id(), name.track(), name.segment()),
                 title.tracks().get(name.track()).segmentBytes(),
                 request.patience().left())) {
-            if (!(isSegment ? sendSegment(room) : sendPart(room))) {
+            if (isSegment ? sendSegment(room) : sendPart(room)) {
+                return;
+            } else if (isAbandoned(vigil.anyIndex(request.patience()))) {
+                // dash.js and Shaka Player take any failure for a passing one, and stand still while they try again.
+                reply.noContent();
+            } else {
                 counters.accept(GatewayCounter.NOT_FOUND, 1);
                 reply.text(HttpResponseStatus.NOT_FOUND, "the channel has no such part, or no longer has it");
             }
@@ -92,18 +100,8 @@ final class PartAnswer {
     }
 
     /** Whether the channel has ended or gone on without this segment, as when its encoder died in the middle of it. */
-    private boolean isAbandoned(TitleIndex index) {
-        if (parts.ahead(name.track(), name.segment()) >= 0) {
-            return false;
-        }
-        IntSummaryStatistics listed = index.files().values().stream()
-                .flatMap(List::stream)
-                .filter(piece -> piece.edition() == Piece.OWN && piece.track() == name.track())
-                .mapToInt(Piece::sequence)
-                .summaryStatistics();
-        return !index.files().containsKey(request.target().file())
-                && listed.getMin() < name.segment()
-                && (listed.getMax() >= name.segment() || index.hasEnded());
+    private boolean isAbandoned(Contents contents) {
+        return isSegment && contents.hasPassedOver(file);
     }
 
     private boolean sendPart(Memory.Share room) throws IOException, InterruptedException, Unavailable {
@@ -168,7 +166,7 @@ final class PartAnswer {
         for (Media media = part(name, patience);
                 media != null;
                 media = media.isLast ? null : part(name.at(keys.size()), patience)) {
-            sendChunk(media);
+            sendChunk(media, room);
             sent.update(media.bytes);
             keys.add(media.key);
             patience = new Patience();
@@ -182,26 +180,26 @@ final class PartAnswer {
         if (whole == null && !reply.isStarted()) {
             return false;
         }
-        int at = Math.toIntExact(reply.bodyBytes());
+        int at = sentBytes;
         if (whole == null || !beginsWith(whole.bytes, at, sent)) {
             throw new Unavailable("the segment did not go on as it began", 0);
         }
         sendChunk(
-                new Media(whole.key, Arrays.copyOfRange(whole.bytes, at, whole.bytes.length), whole.from, false, true));
+                new Media(whole.key, Arrays.copyOfRange(whole.bytes, at, whole.bytes.length), whole.from, false, true), room);
         reply.finish();
         return true;
     }
 
     /** Whether the publisher has found these very parts to be the file that was asked for. */
     private boolean areWholeFile(List<Long> keys) throws Unavailable, InterruptedException {
-        Parted listed = parts.listed(name.track(), name.segment());
+        Parted listed = parts.listed(rung(), name.segment());
         List<Piece> pieces =
-                rungs().index().files().getOrDefault(request.target().file(), List.of());
+                rungs().index().files().getOrDefault(file, List.of());
         return listed != null
                 && pieces.size() == 1
                 && pieces.getFirst().key(title.id()) == SegmentKey.of(title.id(), name.track(), name.segment())
                 && keys.equals(IntStream.range(0, listed.parts().size())
-                        .mapToObj(place -> parts.key(Track.partsOf(name.track()), listed.firstPart() + place))
+                        .mapToObj(place -> parts.key(Track.partsOf(rung()), listed.firstPart() + place))
                         .toList());
     }
 
@@ -211,17 +209,23 @@ final class PartAnswer {
         return length <= whole.length && beginning.getValue() == sent.getValue();
     }
 
-    private void sendChunk(Media media) throws IOException, InterruptedException {
+    private void sendChunk(Media media, Memory.Share room) throws IOException, InterruptedException, Unavailable {
+        byte[] body = name.isAuto() && !reply.isStarted() ? initialized(media, room) : media.bytes;
         if (!reply.isStarted()) {
             describe(media);
             reply.startInChunks();
         }
-        write(media.bytes, media);
+        played.add(Played.Count.CACHE, body.length - media.bytes.length);
+        write(body, media);
+        sentBytes += media.bytes.length;
     }
 
     /** Waits until it is published. Null if it never will be, or cannot be had as a part. */
     private @Nullable Media part(PartName wanted, Patience patience) throws Unavailable, InterruptedException {
-        vigil.hold(patience, Patience.LONGEST_SILENCE, _ -> isSettled(wanted), _ -> false);
+        if (isAbandoned(vigil.hold(
+                patience, Patience.LONGEST_SILENCE, next -> isAbandoned(next) || isSettled(wanted), _ -> false))) {
+            return null; // Its number is another segment's by now.
+        }
         GrowingSegment segment = parts.followed(wanted);
         List<Arrived> arrived = segment == null ? List.of() : segment.progress().parts();
         if (wanted.place() < arrived.size()) {
@@ -327,13 +331,13 @@ final class PartAnswer {
             vigil.hold(
                     patience,
                     Patience.LONGEST_SILENCE,
-                    next -> next.index().files().containsKey(request.target().file()) || isAbandoned(next.index()),
+                    next -> next.index().files().containsKey(file) || isAbandoned(next),
                     _ -> true);
         }
         Rungs rungs = rungs();
-        String file =
-                isSegment ? request.target().file() : rungs.nameOf(SegmentKey.of(title.id(), rung(), name.segment()));
-        List<Piece> pieces = file == null ? null : rungs.index().files().get(file);
+        boolean isAsked = isSegment && (rung() == name.track() || !rungs.lists(file));
+        String own = isAsked ? file : rungs.nameOf(SegmentKey.of(title.id(), rung(), name.segment()));
+        List<Piece> pieces = own == null ? null : rungs.index().files().get(own);
         if (pieces == null || pieces.size() != 1) {
             return null;
         }
@@ -342,8 +346,8 @@ final class PartAnswer {
     }
 
     private void awaitListing(Patience patience) throws Unavailable, InterruptedException {
-        vigil.hold(patience, Patience.LONGEST_SILENCE, _ -> parts.ahead(name.track(), name.segment()) != 0, _ -> true);
-        if (parts.ahead(name.track(), name.segment()) == 0 && !vigil.isOver()) {
+        Predicate<Contents> isPast = next -> parts.ahead(name.track(), name.segment()) != 0 || isAbandoned(next);
+        if (!isPast.test(vigil.hold(patience, Patience.LONGEST_SILENCE, isPast, _ -> true)) && !vigil.isOver()) {
             throw Patience.exhausted();
         }
     }
@@ -353,9 +357,12 @@ final class PartAnswer {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         Rungs rungs = rungs();
         long segment = SegmentKey.of(title.id(), rung(), name.segment());
-        String file = rungs.nameOf(segment);
-        file = file != null ? file : rungs.nameOf(SegmentKey.withSequence(segment, name.segment() - 1));
-        List<Piece> pieces = file == null ? null : rungs.initialization(rung(), file);
+        String near = rungs.nameOf(segment);
+        near = near != null ? near : rungs.nameOf(SegmentKey.withSequence(segment, name.segment() - 1));
+        String inMpd = Contents.initializationOf(file, rung());
+        List<Piece> pieces = inMpd != null
+                ? rungs.index().files().get(inMpd)
+                : near == null ? null : rungs.initialization(rung(), near);
         if (pieces == null) {
             throw new Unavailable("the index does not list the part's initialisation", 0);
         }

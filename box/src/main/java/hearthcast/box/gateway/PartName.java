@@ -31,6 +31,10 @@ record PartName(int track, boolean isAuto, int segment, int place) {
         return new PartName(track, isAuto, segment, otherPlace);
     }
 
+    PartName chosen(boolean isChosen) {
+        return new PartName(track, isChosen, segment, place);
+    }
+
     PartName inSegment(int other) {
         return new PartName(track, isAuto, other, 0);
     }

@@ -18,7 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /** A live media playlist of one index, with the lines of low-latency HLS, which publishers leave out. */
@@ -29,6 +30,10 @@ final class PartedPlaylist {
     /** Parts come through relays less evenly than from a CDN. */
     private static final int JITTER_US = 250_000;
 
+    /** Less than any frame. */
+    private static final int ROUNDING_US = 4_000;
+
+    private static final Pattern SECONDS = Pattern.compile("[0-9]{1,9}(\\.[0-9]+)?");
     private static final Pattern SERVER_CONTROL = Pattern.compile("#EXT-X-SERVER-CONTROL:.*\\n");
 
     private final int track;
@@ -43,7 +48,7 @@ final class PartedPlaylist {
     /** By how many segments follow theirs. */
     private final Map<Integer, Parted> parted = new HashMap<>();
 
-    private PartedPlaylist(Rungs rungs, String path, List<PlaylistLine> lines, int track, List<Parted> older) {
+    private PartedPlaylist(Rungs rungs, String path, List<PlaylistLine> lines, int track) {
         this.lines = lines;
         this.track = track;
         List<PlaylistLine> uris = lines.stream().filter(PlaylistLine::isUri).toList();
@@ -60,7 +65,7 @@ final class PartedPlaylist {
                 ? stated
                 : null;
         if (parts != null) {
-            place(parts, older, rungs, path);
+            place(parts, rungs, path);
         }
     }
 
@@ -81,12 +86,48 @@ final class PartedPlaylist {
                 .filter(title::hasParts)
                 .findFirst()
                 .orElse(-1);
-        return track >= 0 ? new PartedPlaylist(rungs, path, lines, track, List.of()) : null;
+        return track >= 0 ? new PartedPlaylist(rungs, path, lines, track) : null;
     }
 
-    /** The same, with the parts of a segment that the index may no longer state. */
-    PartedPlaylist with(Parted older, Rungs rungs, String path) {
-        return parted.containsValue(older) ? this : new PartedPlaylist(rungs, path, lines, track, List.of(older));
+    /**
+     * The parts of a listed segment that was followed as it grew: as an index once stated them, or else those that came and then its
+     * rest. Null if it is not theirs, as a gap or an unfinished one's longer remnant is not, or has left the playlist.
+     *
+     * @param back how many segments follow it
+     */
+    @Nullable
+    Parted finished(int back, PartName first, Progress came, @Nullable Parted stated, Rungs rungs, String path) {
+        List<PlaylistLine> entry = entry(back);
+        if (entry.size() < 2) {
+            return null;
+        }
+        boolean isOwn = lists(back, first.segment(), rungs, path);
+        if (isOwn && stated != null) {
+            return stated;
+        }
+        List<Stated> cuts = new ArrayList<>();
+        came.parts().forEach(part -> cuts.add(new Stated(part.bytes(), part.header().durationUs(), part.header().isIndependent())));
+        Matcher seconds = SECONDS.matcher(entry.getLast().value());
+        long restUs = (seconds.find() ? Math.round(1e6 * Double.parseDouble(seconds.group())) : 0)
+                - cuts.stream().mapToLong(Stated::durationUs).sum();
+        if (isOwn && restUs > ROUNDING_US && came.stage() != Stage.WHOLE) {
+            cuts.add(new Stated(0, (int) Math.min(Integer.MAX_VALUE, restUs), false));
+        }
+        return isOwn || Math.abs(restUs) <= ROUNDING_US ? new Parted(first.segment(), 0, cuts) : null;
+    }
+
+    /** Whether the entry that so many follow is this segment of its track. */
+    boolean lists(int back, int sequence, Rungs rungs, String path) {
+        return entry(back).stream().limit(1).anyMatch(uri -> names(rungs.file(path, uri), sequence));
+    }
+
+    /** Its URI, and then its duration. */
+    private List<PlaylistLine> entry(int back) {
+        return lines.reversed().stream()
+                .filter(line -> line.isUri() || line.tag().equals("EXTINF"))
+                .skip(2L * back)
+                .limit(2)
+                .toList();
     }
 
     int track() {
@@ -128,10 +169,11 @@ final class PartedPlaylist {
 
     /**
      * @param shown the playlist as its player would get it without parts
+     * @param seen more segments' parts, by how many segments follow theirs
      * @param mayHint whether to name the next part
      * @param more lines for the very end
      */
-    Document write(Document shown, boolean isAuto, Progress open, boolean mayHint, String more) {
+    Document write(Document shown, boolean isAuto, Map<Integer, Parted> seen, Progress open, boolean mayHint, String more) {
         StringBuilder tail = new StringBuilder();
         PartName next = next(isAuto);
         if (next != null) {
@@ -146,7 +188,9 @@ final class PartedPlaylist {
                 tail.append("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"" + hinted.uri(extension) + "\"\n");
             }
         }
-        return shown.withText(head(shown.text(), isAuto) + tail + more);
+        Map<Integer, Parted> all = new HashMap<>(seen);
+        all.putAll(parted);
+        return shown.withText(head(shown.text(), isAuto, all) + tail + more);
     }
 
     /** Some packagers tell of a segment's end only after its last part, so its length has to serve. */
@@ -157,12 +201,12 @@ final class PartedPlaylist {
         return open.stage() == Stage.WHOLE || playsUs + targetUs / 2 > targetDuration.toNanos() / 1_000;
     }
 
-    private String head(String shown, boolean isAuto) {
+    private String head(String shown, boolean isAuto, Map<Integer, Parted> all) {
         StringBuilder text = new StringBuilder(SERVER_CONTROL.matcher(shown).replaceAll(""));
         int at = text.length();
-        int placed = parted.keySet().stream().mapToInt(back -> back + 1).max().orElse(0);
+        int placed = all.keySet().stream().mapToInt(back -> back + 1).max().orElse(0);
         for (int back = 0; back < placed && (at = text.lastIndexOf("#EXTINF", at - 1)) > 0; back++) {
-            Parted segment = parted.get(back);
+            Parted segment = all.get(back);
             StringBuilder own = new StringBuilder();
             for (int place = 0; segment != null && place < segment.parts().size(); place++) {
                 Stated part = segment.parts().get(place);
@@ -188,10 +232,9 @@ final class PartedPlaylist {
     }
 
     /** Goes back from the end, for as long as the entries are the track's segments in order. */
-    private void place(TrackParts stated, List<Parted> older, Rungs rungs, String path) {
+    private void place(TrackParts stated, Rungs rungs, String path) {
         Map<Integer, Parted> left = new HashMap<>();
-        Stream.concat(older.stream(), stated.recent().stream())
-                .forEach(segment -> left.put(segment.sequence(), segment));
+        stated.recent().forEach(segment -> left.put(segment.sequence(), segment));
         int sequence = stated.nextSegment();
         for (int at = lines.size() - 1; at >= 0 && !left.isEmpty(); at--) {
             PlaylistLine line = lines.get(at);

@@ -17,6 +17,7 @@ import hearthcast.core.viewer.Refusal;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,9 @@ final class Playback {
     private final Consumer<Piece> onFetched;
     private final EditionParts parts;
     private final Map<Long, byte[]> kept = new ConcurrentHashMap<>();
+
+    /** By an automatic stream's own track, the last segment that went low after a long wait for better, or right after such a one. */
+    private final Map<Integer, Integer> givenUp = new ConcurrentHashMap<>();
 
     /** By each ladder's top track. */
     private final Map<Integer, Guides> guides = new ConcurrentHashMap<>();
@@ -115,12 +119,23 @@ final class Playback {
             throws Unavailable, InterruptedException {
         Patience patience = request.patience();
         Duration time = Duration.of(LateChoice.timeUs(title.tracks().get(top.track())), ChronoUnit.MICROS);
-        boolean isAwaited = guide(title, top).step(title, top.sequence());
+        Guide guide = guide(title, top);
+        boolean isAwaited = guide.step(title, top.sequence());
+        // Each try for the top would take its playing time, so a live player that has run low would never catch up.
+        boolean isCatchingUp = title.live()
+                && guide.surplusUs(title) < 0
+                && Objects.equals(givenUp.get(top.track()), top.sequence() - 1)
+                && isListed.test(SegmentKey.withSequence(key(top), top.sequence() + 1));
         boolean isFirstRound = request.target().waited().isZero();
         Fetched best = isFirstRound && parts.covers(top.track(), top.sequence())
-                ? parts.assemble(parts.advised(top.track(), top.sequence()), top.sequence(), patience)
+                ? parts.assemble(parts.chosen(top.track(), top.sequence()), top.sequence(), patience)
                 : null;
-        if (best == null && isFirstRound) {
+        if (parts.areStated()) {
+            // Parts of the rung that came must not pass for the player's own.
+            parts.onPlayed(top.track(), top.sequence());
+            parts.onStream(top.track(), true);
+        }
+        if (best == null && isFirstRound && !isCatchingUp) {
             best = segments.tryAnyRung(key(top), patience.atMost(time), patience, isAwaited, room);
         }
         if (best == null) {
@@ -131,6 +146,9 @@ final class Playback {
         }
         requireOwnEdition();
         if (best != null) {
+            if (best.segment() != key(top) && (isCatchingUp || System.nanoTime() - patience.startNs() > time.toNanos() / 2)) {
+                givenUp.put(top.track(), top.sequence());
+            }
             onFetched.accept(top);
         }
         return best;
@@ -195,6 +213,7 @@ final class Playback {
         Runnable requested = () -> guide.onRequested(title, piece.track(), piece.sequence());
         OptionalLong trialUs = guide.trialUs(title, piece.track(), piece.sequence());
         Guide pacer = isAwaited ? null : guide;
+        parts.onStream(piece.track(), false);
         Fetched joined =
                 piece.edition() == Piece.OWN ? parts.assemble(piece.track(), piece.sequence(), patience) : null;
         if (joined != null && piece.matches(joined.content())) {

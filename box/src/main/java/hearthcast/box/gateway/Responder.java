@@ -128,7 +128,7 @@ final class Responder {
         starts.onRequest(title, target);
         visit.onTitle(title, titles.open(title).lastIndex());
         try {
-            Found found = streams.find(title, request);
+            Found found = autoStreams.addToMpd(streams.find(title, request), title, request);
             if (found instanceof Found.Text) {
                 OpenTitle opened = titles.open(title);
                 if (elsewhere != null && opened.isHiddenFrom(Caller.of(request))) {

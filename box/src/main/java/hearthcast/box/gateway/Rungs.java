@@ -45,14 +45,13 @@ record Rungs(Title title, TitleIndex index) {
                 && index.rungs().stream().anyMatch(rung -> rung.track() == top && rung.isSeamless());
     }
 
-    /** Whether this player gets an automatic stream for a media playlist. A range of a file means other bytes on every rung.
-     * Parts are chosen only for the top one. */
+    /** Whether this player gets an automatic stream for a media playlist. A range of a file means other bytes on every rung. */
     boolean isOffered(String playlist, Player player) {
         String text = index.playlists().getOrDefault(playlist, "");
         List<Piece> last = lastOf(playlist);
         return !last.isEmpty()
                 && hasChoice(last.getFirst().track())
-                && (isTop(playlist) || (player == Player.SCRIPT && !title.hasParts()))
+                && (isTop(playlist) || player == Player.SCRIPT)
                 && !text.contains("BYTERANGE")
                 && player.takesMixedRungs(text.contains(MAP));
     }

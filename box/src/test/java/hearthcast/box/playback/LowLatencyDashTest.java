@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.client.index.TrackParts;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
@@ -116,15 +119,58 @@ class LowLatencyDashTest extends PartedStage {
         assertThat(home.text("tv/hearthcast-live/0/2/4.m4s")).isEqualTo("a 900 2");
     }
 
-    private InputStream begin(String media) throws Exception {
-        part(3, 0, HIGH, Role.INNER, media);
+    @Test
+    void aSegmentIsGivenUpAsSoonAsALaterPeriodIsListedWhateverItsNumbers() throws Exception {
+        try (InputStream growing = begin("a ")) {
+            restart();
+            assertThatIOException().isThrownBy(growing::readAllBytes);
+        }
+        assertThat(home.get("tv/hearthcast-live/0/2/6.m4s").statusCode()).isEqualTo(204);
+    }
+
+    @Test
+    void aPeriodBeforeEvenASmallHoleHasAnEnd() throws Exception {
+        restart();
+        while (!home.text("tv/top.mpd").contains("id=\"1\"")) {
+            Thread.sleep(20);
+        }
+        assertThat(home.text("tv/top.mpd")).contains("<Period duration=\"PT5.5S\" id=\"0\"", "start=\"PT7S\"");
+    }
+
+    @Test
+    void anAutomaticStreamsSegmentGrowsOnTheRungThatCame() throws Exception {
+        String stream = "tv/hearthcast-live/0/2/hearthcast-auto-%d.m4s?hearthcast-auto=mp4";
+        assertThat(home.text(stream.formatted(4))).isEqualTo("init aa 900 2");
+        part(3, 0, LOW);
+        try (InputStream growing = open(stream.formatted(6))) {
+            assertThat(growing.readNBytes("init aa ".length())).asString(UTF_8).isEqualTo("init aa ");
+            part(3, 0, HIGH);
+            part(3, 1, HIGH, LOW);
+            assertThat(growing.readNBytes("300 ".length())).asString(UTF_8).isEqualTo("300 ");
+            part(3, 2, LOW, Role.BROKEN, "");
+            list(3, 2, 2);
+            assertThat(growing.readAllBytes()).asString(UTF_8).isEqualTo("3");
+        }
+    }
+
+    /** The new run begins a second after the last whole segment, and its parts are stated under the old numbers. */
+    private void restart() throws IOException {
+        encoder.restart("b", 7);
+        encode(0, HIGH, LOW);
+        TrackParts old = new TrackParts(667_000, List.of(), 3, 3 * PARTS);
+        passOn(Map.of(TOP_TRACK, old, LOW_TRACK, old));
+    }
+
+    private InputStream open(String path) throws Exception {
         while (!home.text("tv/top.mpd").contains("<S d=\"2\" t=\"6\"/>")) {
             Thread.sleep(20);
         }
-        InputStream growing = URI.create(home.url("tv/hearthcast-live/0/2/6.m4s"))
-                .toURL()
-                .openConnection(Proxy.NO_PROXY)
-                .getInputStream();
+        return URI.create(home.url(path)).toURL().openConnection(Proxy.NO_PROXY).getInputStream();
+    }
+
+    private InputStream begin(String media) throws Exception {
+        part(3, 0, HIGH, Role.INNER, media);
+        InputStream growing = open("tv/hearthcast-live/0/2/6.m4s");
         assertThat(growing.readNBytes(media.length())).asString(UTF_8).isEqualTo(media);
         return growing;
     }

@@ -8,7 +8,10 @@ import hearthcast.client.directory.Played.Count;
 import hearthcast.client.index.Browser;
 import hearthcast.core.catalog.PartHeader.Role;
 import hearthcast.core.catalog.SegmentKey;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +140,42 @@ class LowLatencyHlsTest extends PartedStage {
         assertThat(hinted.statusCode()).isEqualTo(status);
         assertThat(new String(hinted.body(), UTF_8).equals("900 3")).isEqualTo(status == 200);
         assertThat(home.text("tv/hearthcast-part-2-3-0.m4s")).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1.333, true", "2, 0.666, true", "3, 0.667, true", "3, 0.667, false"})
+    void aSegmentThatWasSeenGrowingIsListedWholeWithItsPartsThoughNoIndexStatesThem(
+            int came, String lastS, boolean goesOnInParts) throws Exception {
+        IntStream.range(0, came).forEach(place -> part(3, place, HIGH));
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=" + (came - 1))).contains("part-2-3-0");
+
+        if (goesOnInParts) {
+            list(3, 2, 2);
+        } else {
+            encode(3, HIGH, LOW);
+            passOn(Map.of());
+        }
+
+        int last = Math.min(came, PARTS - 1);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3"))
+                .containsSubsequence(
+                        "900-2.m4s",
+                        "part-2-3-0",
+                        "DURATION=%s,URI=\"hearthcast-part-2-3-%d.m4s\"\n#EXTINF:2,\n900-3.m4s".formatted(lastS, last));
+        assertThat(home.text("tv/hearthcast-part-2-3-" + last + ".m4s")).isEqualTo(came == 1 ? "900 3" : "3");
+    }
+
+    @Test
+    void afterASegmentWithoutPartsAReloadForAllOfTheNextEndsAtItsFirstPart() throws Exception {
+        list(3, 2, 2);
+        home.text("tv/900.m3u8?_HLS_msn=3");
+        part(4, 0, HIGH, LOW);
+        long beganNs = System.nanoTime();
+
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=4")).contains("part-2-4-0");
+        assertThat(Duration.ofNanos(System.nanoTime() - beganNs))
+                .as("it is otherwise held for three segments")
+                .isLessThan(Duration.ofSeconds(6));
     }
 
     @Test

@@ -29,6 +29,9 @@ public final class TrackLayout {
     /** Holds a live MPD's segments, by period, track and time. */
     public static final String LIVE_MPD_FOLDER = "hearthcast-live/";
 
+    /** Beside a representation's segments there. */
+    public static final String LIVE_MPD_INITIALIZATION = "init.mp4";
+
     /** The query parameter, a title's id, that keeps a player on the edition whose playlist it has. */
     public static final String EDITION_PARAMETER = "hearthcast-edition";
 

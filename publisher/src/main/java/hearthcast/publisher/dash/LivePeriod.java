@@ -116,7 +116,7 @@ final class LivePeriod {
         Series opened = new Series(one, lane, track, Math.max(0, timeOffset), initialization, extension);
         series.put(one.key(), opened);
         if (initialization != null) {
-            files.alias(folder(opened) + "init.mp4", initialization);
+            files.alias(folder(opened) + TrackLayout.LIVE_MPD_INITIALIZATION, initialization);
         }
         return opened;
     }
@@ -269,7 +269,7 @@ final class LivePeriod {
         template.setAttribute("presentationTimeOffset", Long.toString(one.timeOffset));
         template.setAttribute("media", folder + "$Time$" + one.extension);
         if (one.initialization != null) {
-            template.setAttribute("initialization", folder + "init.mp4");
+            template.setAttribute("initialization", folder + TrackLayout.LIVE_MPD_INITIALIZATION);
         }
         TimelineWriter timeline = new TimelineWriter(template);
         one.cuts.stream().filter(cut -> withLate || !cut.isLate).forEach(cut -> timeline.add(cut.time, cut.duration));

@@ -453,7 +453,7 @@ public final class LiveTrack {
         if (own != null && !title.mixing.isFit(own.ladder())) {
             hasHadSeam = true;
         }
-        return !hasHadSeam && !hasTimeline && !Collections.disjoint(placedSequences(), other.placedSequences());
+        return !hasHadSeam && !Collections.disjoint(placedSequences(), other.placedSequences());
     }
 
     private Set<Integer> placedSequences() {
@@ -570,14 +570,14 @@ public final class LiveTrack {
                 sequence,
                 isOnePiece && ready.content != null ? ready.content.bytes() : null,
                 ready.segment.durationMs());
-        if (ready.content == null || (grade == null && !isSound) || hasTimeline) {
+        if (ready.content == null || (grade == null && !isSound)) {
             return new Taken(ready, sequence, placed, OptionalLong.empty());
         }
         byte[] content = ready.content.bytes();
         if (placed != null && placed.first().track() == track) {
             compare(sequence, ready.segment, content);
         }
-        return new Taken(ready, sequence, placed, title.timestamps.startMs(ready.segment, content));
+        return new Taken(ready, sequence, placed, hasTimeline ? OptionalLong.empty() : title.timestamps.startMs(ready.segment, content));
     }
 
     /** Drops those that are older than the first one that another manifest has placed. */

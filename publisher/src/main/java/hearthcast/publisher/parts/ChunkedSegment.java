@@ -2,7 +2,6 @@ package hearthcast.publisher.parts;
 
 import hearthcast.BadInput;
 import hearthcast.origin.format.CmafChunks;
-import hearthcast.publisher.read.Input;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.read.Representation;
@@ -46,11 +45,10 @@ public final class ChunkedSegment implements PartSource {
         this.initialization = initialization;
     }
 
-    /** The segment that follows this one. Null unless parts are asked for, the representation is CMAF in chunks, and its period goes on. */
+    /** The segment that follows this one. Null unless the representation is CMAF in chunks, and its period goes on. */
     public static @Nullable PartSource after(
             Slot last, Representation one, byte @Nullable [] initialization, PackageFiles files) {
-        if (!files.has(Input.Flag.DASH_PARTS)
-                || !one.isChunked()
+        if (!one.isChunked()
                 || initialization == null
                 || new CmafChunks(initialization, 0).timescale() <= 0) {
             return null;

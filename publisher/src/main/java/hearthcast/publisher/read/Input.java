@@ -38,8 +38,6 @@ public record Input(
         ACCEPT_UNFRAMED,
         /** Files that are older than a live MPD's start belong to its first period. */
         STORED_OPENING,
-        /** An MPD's segments are exactly the chunks that were streamed, so those may be published as parts. */
-        DASH_PARTS,
         /** No home gets the manifests of this reading, so they may repeat its credentials. */
         UNSEEN
     }

@@ -70,12 +70,6 @@ class ChunkedSegmentTest {
     }
 
     @Test
-    void anMpdHasNoPartsUnlessTheyAreAskedFor() {
-        assertThat(source(new PackageFiles(Input.of(folder.resolve("v.mpd")), true)))
-                .isNull();
-    }
-
-    @Test
     void anAnswerThatEndsEarlyHasNoLastPart() {
         cdn.script = _ -> Cdn.chunked(chunks(0, 3, 500));
 
@@ -152,7 +146,7 @@ class ChunkedSegmentTest {
 
     private PackageFiles local() {
         return new PackageFiles(
-                new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access(), Input.Flag.DASH_PARTS), true);
+                new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access()), true);
     }
 
     private PartSource fetched() {
@@ -160,8 +154,7 @@ class ChunkedSegmentTest {
                 new Input(
                         List.of(cdn.url("/v.mpd").toString()),
                         cdn.access(),
-                        Input.Flag.PUBLIC_URLS,
-                        Input.Flag.DASH_PARTS),
+                        Input.Flag.PUBLIC_URLS),
                 true));
     }
 
