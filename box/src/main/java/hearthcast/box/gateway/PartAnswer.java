@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends one part, or a segment as it grows. Each part is verified before it goes out. Where parts fail, the whole segment stands in. */
 final class PartAnswer {
     private static final Duration ATTEMPT = Duration.ofSeconds(2);
+    private static final Duration AT_HAND = Duration.ofMillis(300);
 
     /**
      * @param key of the part or segment that it is from
@@ -105,7 +106,7 @@ final class PartAnswer {
     }
 
     private boolean sendPart(Memory.Share room) throws IOException, InterruptedException, Unavailable {
-        Media media = hasLeftRelays() ? null : part(name, request.patience());
+        Media media = hasLeftRelays() ? null : isPassedOver() ? partAtHand() : part(name, request.patience());
         media = media != null ? media : cutFromWhole(room);
         if (media == null || (name.isAuto() && !isOnKnownRung(media))) {
             return false;
@@ -125,6 +126,19 @@ final class PartAnswer {
             gift.onTaken();
         }
         return true;
+    }
+
+    private boolean isPassedOver() {
+        return parts.isPassedOver(parts.key(Track.partsOf(name.track()), 0), name.segment());
+    }
+
+    /** A successor's numbers are far ahead, so relays have dropped the parts before, and a refusal of one looks like a shortage. */
+    private @Nullable Media partAtHand() throws InterruptedException {
+        try {
+            return part(name, request.patience().within(AT_HAND));
+        } catch (Unavailable _) {
+            return null;
+        }
     }
 
     /** Its segment is then quicker to get, and origins may have forgotten the part. */

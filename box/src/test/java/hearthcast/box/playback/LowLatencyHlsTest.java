@@ -166,6 +166,24 @@ class LowLatencyHlsTest extends PartedStage {
     }
 
     @Test
+    void aPartOfSuchASegmentThatRelaysHaveDroppedIsCutFromIt() throws Exception {
+        String large = "x".repeat(5 << 20);
+        part(3, 0, HIGH);
+        // This pushes the first out of the gateway's memory.
+        part(3, 1, HIGH, Role.LAST, large);
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3&_HLS_part=1")).contains("part-2-3-1");
+        home.hangs = key -> key == partKey(3, 0, HIGH);
+
+        encoder.segment(3, HIGH, LOW);
+        encoder.write("900-3.m4s", "a " + large);
+        pass(ScriptedEncoder.SEGMENT_MS);
+        passOn(Map.of());
+        assertThat(home.text("tv/900.m3u8?_HLS_msn=3")).contains("900-3.m4s");
+
+        assertThat(home.text("tv/hearthcast-part-2-3-0.m4s")).isEqualTo("a ");
+    }
+
+    @Test
     void afterASegmentWithoutPartsAReloadForAllOfTheNextEndsAtItsFirstPart() throws Exception {
         list(3, 2, 2);
         home.text("tv/900.m3u8?_HLS_msn=3");

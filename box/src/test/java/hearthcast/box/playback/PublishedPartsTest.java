@@ -134,6 +134,27 @@ class PublishedPartsTest extends ChannelStage {
         assertThat(index().notes()).containsEntry(TrackParts.NEXT_NOTE + "v.m3u8", text.contains("x.m4s") ? "4" : "3");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 02.1, PT2.6S", "true, 03, PT3S", "false, 02.1, PT2.1S"})
+    void aLowLatencyMpdsNextRunLeavesNoSmallHole(boolean isChunked, String restartS, String start) throws Exception {
+        for (String atS : List.of("00", restartS)) {
+            encoder.write("0.m4s", "from " + atS);
+            encoder.write("i.mp4", "for " + atS);
+            encoder.write("v.mpd", """
+                    <MPD type='dynamic' availabilityStartTime='2026-01-01T00:00:%sZ' minimumUpdatePeriod='PT2S'>
+                    <Period id='p'><AdaptationSet contentType='video'><Representation id='v' bandwidth='1000'>
+                    <SegmentTemplate availabilityTimeComplete='%s' initialization='i.mp4' media='$Time$.m4s'>
+                    <SegmentTimeline><S t='0' d='2'/></SegmentTimeline></SegmentTemplate>
+                    </Representation></AdaptationSet></Period></MPD>""".formatted(atS, !isChunked));
+            if (running.isEmpty()) {
+                start(encoder, "v.mpd", false);
+            }
+            pass(3 * SEGMENT_MS);
+        }
+
+        assertThat(text("v.mpd")).contains("<Period id=\"1\" start=\"" + start + "\"");
+    }
+
     @Test
     void aClusterWithOlderServersGetsWholeSegmentsUntilTheyAreUpgraded() throws Exception {
         cluster.takesParts = false;

@@ -15,7 +15,9 @@ import hearthcast.publisher.read.Representation.Slot;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class LiveTimeline {
     /** Packagers that work the start time out afresh for each update get it this close. */
     private static final long SAME_START_MS = 1000;
+
+    /** Holes of 0.05 and 0.19 s froze dash.js's picture, and none of 0.59 s or more did. */
+    private static final long LEAST_HOLE_MS = 600;
 
     private static final long ROUNDING_MS = 2;
     private static final long NO_TIME = Long.MIN_VALUE / 2;
@@ -53,6 +58,9 @@ final class LiveTimeline {
 
     /** What turns a time on the encoder's timeline into one on the players'. The times below are on theirs. */
     private long shiftMs;
+
+    /** The part of that which keeps it clear of the run before. */
+    private long clearanceMs;
 
     /** Where the run before this one ended. */
     private long splicedMs = NO_TIME;
@@ -163,6 +171,7 @@ final class LiveTimeline {
     void startRun(Mpd mpd, long nowMs) {
         run++;
         sources.clear();
+        boolean isAdopted = run == 1 && reachedMs == NO_TIME;
         reachedMs = NO_TIME;
         edge.restart(mpd.startMs() != Mpd.UNKNOWN ? mpd.startMs() : calendar.millis() - lengthMs(mpd));
         onListed(mpd, nowMs);
@@ -182,6 +191,8 @@ final class LiveTimeline {
                 // Its start time does not tell when its segments were made, so its newest is taken to be fresh.
                 shiftMs = freshMs - edgeMs;
             }
+            clearanceMs = leaps ? 0 : clearanceMs(mpd, isAdopted);
+            shiftMs += clearanceMs;
             floorMs = leaps && edgeMs != Mpd.UNKNOWN
                     ? Math.max(splicedMs, edgeMs + shiftMs - players.segmentMs())
                     : splicedMs;
@@ -190,6 +201,27 @@ final class LiveTimeline {
             }
         }
         sources.values().forEach(source -> source.floorMs = floorMs);
+    }
+
+    /**
+     * By how much a low-latency run is put off, so that it does not begin just after what players had of the one before. They wait at
+     * that end, and Chromium then plays the sound on over a small hole and leaves the picture behind, before dash.js can jump it.
+     */
+    private long clearanceMs(Mpd mpd, boolean isAdopted) {
+        Representation one = mpd.timed().getFirst();
+        if (!one.isChunked()) {
+            return 0;
+        }
+        IntSummaryStatistics had = players.remnantsMs(isAdopted);
+        long clearMs = splicedMs + had.getMax() + LEAST_HOLE_MS;
+        long inPeriodMs = splicedMs - startMs(one.period());
+        long untilMs = Math.max(0, inPeriodMs) + 3L * players.segmentMs();
+        return one.liveSlots(inPeriodMs - players.segmentMs(), one.isOpenEnded() ? untilMs : one.period().durationMs()).stream()
+                .flatMapToLong(slot -> LongStream.of(startMs(one, slot), one.endMs(slot) + shiftMs))
+                .filter(cutMs -> cutMs > splicedMs + had.getMin() + ROUNDING_MS && cutMs < clearMs)
+                .map(cutMs -> clearMs - cutMs)
+                .max()
+                .orElse(0);
     }
 
     /** Takes note of what a manifest of this run lists. */
@@ -219,7 +251,7 @@ final class LiveTimeline {
         if (players.periods().isEmpty()) {
             players.startAt(edge.ownStartMs() - shiftMs);
         } else if (isSplicing) {
-            shiftMs = edge.ownStartMs() - players.startMs();
+            shiftMs = edge.ownStartMs() - players.startMs() + clearanceMs;
         }
         long oldestMs = Math.max(Math.max(reachedMs, splicedMs), shiftMs + edge.elapsedMs() - LiveBacklog.KEPT_MS);
         if (!leaps && oldestMs < floorMs) {

@@ -19,6 +19,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import hearthcast.publisher.parts.Remnant;
+import java.util.IntSummaryStatistics;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -160,6 +163,18 @@ final class PlayersMpd {
 
     long endMs() {
         return periods.getLast().endMs(segmentMs());
+    }
+
+    /**
+     * How much of an unfinished segment each representation's players may have had beyond {@link #endMs}. May block.
+     *
+     * @param isAdopted whether another publisher gave it them
+     */
+    IntSummaryStatistics remnantsMs(boolean isAdopted) {
+        return periods.getLast().series.values().stream()
+                .map(one -> Optional.ofNullable(title.parts.remnant(one.track, isAdopted)))
+                .mapToInt(remnant -> remnant.map(Remnant::durationMs).orElse(0))
+                .summaryStatistics();
     }
 
     /** The longest that a segment has lasted of late. */
