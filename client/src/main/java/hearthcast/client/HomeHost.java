@@ -135,7 +135,8 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
         this.lookout = new Lookout(experience, directory, enrolled.id());
         this.inquirer = new Inquirer((shard, datagram) ->
                 loop.execute(() -> this.socket.send(shard, new UnsafeBuffer(datagram), datagram.length)));
-        this.transport = new VerifyingTransport(directory.played().viewing().intake().watching(lookout.watching(transfers)), directory.verifier());
+        this.transport = new VerifyingTransport(
+                directory.played().viewing().arrivals().watching(lookout.watching(transfers)), directory.verifier());
         this.schedulers = new SchedulerWatch(loop, this::greetShards);
     }
 

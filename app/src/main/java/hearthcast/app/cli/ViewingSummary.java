@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 /** Words for what viewers get. A name ends its line, since it may have any length. */
 final class ViewingSummary {
     private static final String FIGURES = "%8s %8s %11s %11s %8s %10s";
-    private static final String HEADS = FIGURES.formatted("STALLED", "REFUSED", "DOWNGRADED", "RUNG", "START", "SHORTFALL");
+    private static final String HEADS =
+            FIGURES.formatted("STALLED", "REFUSED", "DOWNGRADED", "RUNG", "START", "SHORTFALL");
 
     private ViewingSummary() {}
 
@@ -136,7 +137,7 @@ final class ViewingSummary {
                 shown("%.1f%%", 100 * of.applyAsDouble(ViewFigure.DOWNGRADED_RATIO)),
                 shown("%,.0f kbps", of.applyAsDouble(ViewFigure.RUNG_BYTES_PER_SECOND) / 125),
                 shown("%.1f s", of.applyAsDouble(ViewFigure.START_SECONDS)),
- shown("%.1f%%", 100 * of.applyAsDouble(ViewFigure.SHORTFALL_RATIO)));
+                shown("%.1f%%", 100 * of.applyAsDouble(ViewFigure.SHORTFALL_RATIO)));
     }
 
     private static String shown(String format, double value) {

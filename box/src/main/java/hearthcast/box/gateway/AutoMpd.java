@@ -61,7 +61,13 @@ final class AutoMpd implements UnaryOperator<String> {
             return "";
         }
         String renamed = edit(MEDIA, rest, uri -> Target.marked(AutoPlaylists.renamed(uri), Target.MP4));
-        return edit(ID, edit(BANDWIDTH, opening, bits -> new BigInteger(bits).add(BigInteger.ONE).toString()), id -> id + "-auto")
+        return edit(
+                        ID,
+                        edit(
+                                BANDWIDTH,
+                                opening,
+                                bits -> new BigInteger(bits).add(BigInteger.ONE).toString()),
+                        id -> id + "-auto")
                 + edit(INITIALIZATION, renamed, uri -> Target.marked(uri, Target.OWN_MAP));
     }
 

@@ -171,13 +171,16 @@ final class Contents {
                         || index.files().keySet().stream()
                                 .map(TIMED::matcher)
                                 .filter(Matcher::find)
-                                .anyMatch(name -> isLater(name, asked, name.group(1).equals(asked.group(1)) ? 3 : 2)));
+                                .anyMatch(name ->
+                                        isLater(name, asked, name.group(1).equals(asked.group(1)) ? 3 : 2)));
     }
 
     /** The name of this track's initialisation in the period of a live MPD's segment, or null for any other file. */
     static @Nullable String initializationOf(String path, int track) {
         Matcher timed = TIMED.matcher(path);
-        return timed.find() ? path.substring(0, timed.end(2)) + "/" + track + "/" + TrackLayout.LIVE_MPD_INITIALIZATION : null;
+        return timed.find()
+                ? path.substring(0, timed.end(2)) + "/" + track + "/" + TrackLayout.LIVE_MPD_INITIALIZATION
+                : null;
     }
 
     private static boolean isLater(Matcher name, Matcher other, int group) {

@@ -36,7 +36,9 @@ record Directives(long number, long place) {
         int last = playlist.lastParts().size();
         return behind == 1
                 ? last == 0 || place < last || open > 0
-                : behind > 1 || (behind == 0 && (place != ABSENT || last == 0) && Math.max(0, place) < open) || !blocks();
+                : behind > 1
+                        || (behind == 0 && (place != ABSENT || last == 0) && Math.max(0, place) < open)
+                        || !blocks();
     }
 
     /** More than two segments ahead, or than the Advance Part Limit, which is 3 s and at least three parts. */

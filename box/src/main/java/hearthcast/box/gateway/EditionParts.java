@@ -392,7 +392,8 @@ final class EditionParts {
                 .map(SegmentKey::track)
                 .filter(this::isPlayed)
                 .flatMap(track -> Stream.ofNullable(now.get(track))
-                        .map(parts -> new PartName(track, areChosen.getOrDefault(top(track), false), parts.nextSegment(), 0)))
+                        .map(parts ->
+                                new PartName(track, areChosen.getOrDefault(top(track), false), parts.nextSegment(), 0)))
                 .toList();
     }
 

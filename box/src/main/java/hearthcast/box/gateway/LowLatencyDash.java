@@ -74,7 +74,7 @@ final class LowLatencyDash {
         if (partMs == 0) {
             return hasHole ? shown.withText(mpd.text()) : shown;
         }
-        long delayMs = PartedPlaylist.HOLD_BACK_PARTS * partMs + DELIVERY_MS;
+        long delayMs = (long) PartedPlaylist.HOLD_BACK_PARTS * partMs + DELIVERY_MS;
         mpd.describeLowLatency(delayMs, request.isPage() ? SHAKAS_SLACK_MS : 2 * delayMs, partMs, now);
         return shown.withText(mpd.text());
     }

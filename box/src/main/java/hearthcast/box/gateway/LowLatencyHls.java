@@ -116,16 +116,24 @@ final class LowLatencyHls {
         PartName next = playlist.next(isAuto);
         // Shaka Player reads a playlist again from its first part, so parts of any segment before that one will do.
         int leap = Math.clamp(playlist.nextNumber() - directives.number() + 1, 0, Integer.MAX_VALUE);
-        Parted older = next == null || !directives.blocks() ? null : parts.listed(next.track(), next.segment() - 1 - leap);
+        Parted older =
+                next == null || !directives.blocks() ? null : parts.listed(next.track(), next.segment() - 1 - leap);
         if (older != null && playlist.lists(leap, older.sequence(), new Rungs(title, contents.index()), path)) {
             seen.put(leap, older);
         }
         parts.followed(playlist.track(), isAuto).forEach((first, segment) -> {
             long number = segment.shownAs(path);
             long back = playlist.nextNumber() - 1 - number;
-            boolean isAtIssue = back < RECENT_SEGMENTS || number == directives.number() || number == directives.number() - 1;
+            boolean isAtIssue =
+                    back < RECENT_SEGMENTS || number == directives.number() || number == directives.number() - 1;
             if (number >= 0 && back >= 0 && isAtIssue) {
-                Parted parted = playlist.finished((int) back, first, segment.progress(), parts.listed(first.track(), first.segment()), new Rungs(title, contents.index()), path);
+                Parted parted = playlist.finished(
+                        (int) back,
+                        first,
+                        segment.progress(),
+                        parts.listed(first.track(), first.segment()),
+                        new Rungs(title, contents.index()),
+                        path);
                 if (parted != null) {
                     seen.put((int) back, parted);
                 }

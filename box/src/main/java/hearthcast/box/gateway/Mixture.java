@@ -5,12 +5,12 @@ import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,9 @@ final class Mixture {
 
     /** The tracks that have had a choice of rungs. An MPD's players settle on its representations, so none is taken back. */
     synchronized Set<Integer> offered(Rungs rungs) {
-        IntStream.range(0, rungs.title().tracks().size()).filter(rungs::hasChoice).forEach(offered::add);
+        IntStream.range(0, rungs.title().tracks().size())
+                .filter(rungs::hasChoice)
+                .forEach(offered::add);
         return Set.copyOf(offered);
     }
 

@@ -199,7 +199,8 @@ final class PartAnswer {
             throw new Unavailable("the segment did not go on as it began", 0);
         }
         sendChunk(
-                new Media(whole.key, Arrays.copyOfRange(whole.bytes, at, whole.bytes.length), whole.from, false, true), room);
+                new Media(whole.key, Arrays.copyOfRange(whole.bytes, at, whole.bytes.length), whole.from, false, true),
+                room);
         reply.finish();
         return true;
     }
@@ -207,8 +208,7 @@ final class PartAnswer {
     /** Whether the publisher has found these very parts to be the file that was asked for. */
     private boolean areWholeFile(List<Long> keys) throws Unavailable, InterruptedException {
         Parted listed = parts.listed(rung(), name.segment());
-        List<Piece> pieces =
-                rungs().index().files().getOrDefault(file, List.of());
+        List<Piece> pieces = rungs().index().files().getOrDefault(file, List.of());
         return listed != null
                 && pieces.size() == 1
                 && pieces.getFirst().key(title.id()) == SegmentKey.of(title.id(), name.track(), name.segment())

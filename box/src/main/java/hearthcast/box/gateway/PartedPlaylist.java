@@ -13,13 +13,13 @@ import hearthcast.core.catalog.PartHeader;
 import hearthcast.core.catalog.Title;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.ArrayList;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A live media playlist of one index, with the lines of low-latency HLS, which publishers leave out. */
@@ -106,7 +106,9 @@ final class PartedPlaylist {
             return stated;
         }
         List<Stated> cuts = new ArrayList<>();
-        came.parts().forEach(part -> cuts.add(new Stated(part.bytes(), part.header().durationUs(), part.header().isIndependent())));
+        came.parts()
+                .forEach(part -> cuts.add(new Stated(
+                        part.bytes(), part.header().durationUs(), part.header().isIndependent())));
         Matcher seconds = SECONDS.matcher(entry.getLast().value());
         long restUs = (seconds.find() ? Math.round(1e6 * Double.parseDouble(seconds.group())) : 0)
                 - cuts.stream().mapToLong(Stated::durationUs).sum();
@@ -173,7 +175,8 @@ final class PartedPlaylist {
      * @param mayHint whether to name the next part
      * @param more lines for the very end
      */
-    Document write(Document shown, boolean isAuto, Map<Integer, Parted> seen, Progress open, boolean mayHint, String more) {
+    Document write(
+            Document shown, boolean isAuto, Map<Integer, Parted> seen, Progress open, boolean mayHint, String more) {
         StringBuilder tail = new StringBuilder();
         PartName next = next(isAuto);
         if (next != null) {

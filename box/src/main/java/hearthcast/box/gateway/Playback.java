@@ -146,7 +146,8 @@ final class Playback {
         }
         requireOwnEdition();
         if (best != null) {
-            if (best.segment() != key(top) && (isCatchingUp || System.nanoTime() - patience.startNs() > time.toNanos() / 2)) {
+            if (best.segment() != key(top)
+                    && (isCatchingUp || System.nanoTime() - patience.startNs() > time.toNanos() / 2)) {
                 givenUp.put(top.track(), top.sequence());
             }
             onFetched.accept(top);

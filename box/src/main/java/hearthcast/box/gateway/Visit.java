@@ -114,7 +114,14 @@ final class Visit {
         }
         boolean isLast = !title.live() && sequence == track.segments() - 1;
         sitting.onGiven(
-                new Footage(sequence, track.segmentMs(), track.kbps(), title.tracks().get(title.lowest(number)).kbps(), title.top(number) == number, ageMs, isLast),
+                new Footage(
+                        sequence,
+                        track.segmentMs(),
+                        track.kbps(),
+                        title.tracks().get(title.lowest(number)).kbps(),
+                        title.top(number) == number,
+                        ageMs,
+                        isLast),
                 said,
                 askedMs,
                 givenMs);

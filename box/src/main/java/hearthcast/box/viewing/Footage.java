@@ -9,7 +9,8 @@ package hearthcast.box.viewing;
  * @param ageMs how long ago its first picture was made, or {@link #NOT_LIVE}
  * @param isLast whether the title ends with it
  */
-public record Footage(int number, int durationMs, int kbps, int lowestKbps, boolean isTopRung, long ageMs, boolean isLast) {
+public record Footage(
+        int number, int durationMs, int kbps, int lowestKbps, boolean isTopRung, long ageMs, boolean isLast) {
     public static final long NOT_LIVE = -1;
 
     boolean isLive() {

@@ -1,6 +1,6 @@
 package hearthcast.box.viewing;
 
-import hearthcast.client.viewing.Intake.Reading;
+import hearthcast.client.viewing.Arrivals.Reading;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

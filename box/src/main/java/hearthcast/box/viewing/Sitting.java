@@ -156,7 +156,7 @@ public final class Sitting {
                 && (last == null
                         ? nowMs - waitingSinceMs > ORDINARY_START_MS
                         : nowMs > Math.max(dryMs, toldDryMs) && nowMs - waitingSinceMs > ORDINARY_SEEK_MS);
-        double missing = shortfall.next(viewing.intake().of(title), last == null ? 0 : last.lowestKbps(), nowMs);
+        double missing = shortfall.next(viewing.arrivals().of(title), last == null ? 0 : last.lowestKbps(), nowMs);
         if (isStalled || (last != null && !isIdle(nowMs))) {
             viewing.add(title, ViewTally.WATCHED_MS, tickMs);
             viewing.add(title, ViewTally.STALLED_MS, isStalled ? tickMs : 0);

@@ -5,6 +5,8 @@ import static hearthcast.server.control.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.TrackParts;
 import hearthcast.core.catalog.PartHeader;
 import hearthcast.core.catalog.SegmentKey;
@@ -16,8 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import hearthcast.client.index.TitleIndex;
-import hearthcast.client.index.TrackLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -237,7 +237,9 @@ class PublishedPartsTest extends ChannelStage {
         // With parts of a quarter of a second.
         long key = cluster.stored.floorKey(SegmentKey.of(0, TrackLayout.INDEX_TRACK, Integer.MAX_VALUE));
         var notes = TrackParts.notes(last.playlists(), Map.of(TRACK, new TrackParts(250_000, List.of(), 2, 50)));
-        cluster.stored.put(key + 1, last.with(last.playlists(), last.files(), notes, last.pages()).toBytes());
+        cluster.stored.put(
+                key + 1,
+                last.with(last.playlists(), last.files(), notes, last.pages()).toBytes());
 
         for (int place = 0; place < 4; place++) {
             if (place == 0 || !haveStopped) {

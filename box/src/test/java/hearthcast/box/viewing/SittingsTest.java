@@ -6,14 +6,12 @@ import hearthcast.box.viewing.Sitting.Ask;
 import hearthcast.client.viewing.RecentViewing;
 import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewTally;
-import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
 import hearthcast.protocol.auth.Ticket;
 import hearthcast.transport.media.Dialer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +19,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SittingsTest {
     private static final Cmcd SILENT = new Cmcd("");
@@ -157,7 +157,7 @@ class SittingsTest {
     @CsvSource({"17500, 500, 0.3", "26000, 500, 0", "5000, 100, 0"})
     void aLineThatCannotCarryTheLowestRungShowsBeforeAnyStall(int bytes, int busyMs, double share) {
         List<Dialer.Receiver> calls = new ArrayList<>();
-        Dialer line = viewing.intake().watching((_, _, _, _, receiver) -> {
+        Dialer line = viewing.arrivals().watching((_, _, _, _, receiver) -> {
             calls.add(receiver);
             return _ -> {};
         });

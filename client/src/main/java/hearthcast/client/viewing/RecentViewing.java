@@ -27,18 +27,18 @@ public final class RecentViewing {
     private final LongSupplier clockMs;
     private final Deque<Event> events = new ArrayDeque<>();
     private final NavigableMap<Long, Stint> byMinute = new TreeMap<>();
-    private final Intake intake;
+    private final Arrivals arrivals;
     private long sampledMs;
     private boolean hasNews;
 
     public RecentViewing(LongSupplier clockMs) {
         this.clockMs = clockMs;
-        intake = new Intake(clockMs);
+        arrivals = new Arrivals(clockMs);
         sampledMs = clockMs.getAsLong();
     }
 
-    public Intake intake() {
-        return intake;
+    public Arrivals arrivals() {
+        return arrivals;
     }
 
     public synchronized void add(int title, ViewTally tally, long amount) {

@@ -41,7 +41,8 @@ final class PartWatch {
                 index = key;
             }
             while (key != null && stated != null) {
-                byte[] part = destination.store().readPart(SegmentKey.of(SegmentKey.title(key), Track.partsOf(track), next));
+                byte[] part =
+                        destination.store().readPart(SegmentKey.of(SegmentKey.title(key), Track.partsOf(track), next));
                 PartHeader header = part == null ? null : PartHeader.of(part);
                 if (header == null) {
                     return;

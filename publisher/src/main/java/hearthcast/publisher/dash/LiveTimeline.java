@@ -17,10 +17,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,7 +216,11 @@ final class LiveTimeline {
         long clearMs = splicedMs + had.getMax() + LEAST_HOLE_MS;
         long inPeriodMs = splicedMs - startMs(one.period());
         long untilMs = Math.max(0, inPeriodMs) + 3L * players.segmentMs();
-        return one.liveSlots(inPeriodMs - players.segmentMs(), one.isOpenEnded() ? untilMs : one.period().durationMs()).stream()
+        return one
+                .liveSlots(
+                        inPeriodMs - players.segmentMs(),
+                        one.isOpenEnded() ? untilMs : one.period().durationMs())
+                .stream()
                 .flatMapToLong(slot -> LongStream.of(startMs(one, slot), one.endMs(slot) + shiftMs))
                 .filter(cutMs -> cutMs > splicedMs + had.getMin() + ROUNDING_MS && cutMs < clearMs)
                 .map(cutMs -> clearMs - cutMs)

@@ -577,7 +577,11 @@ public final class LiveTrack {
         if (placed != null && placed.first().track() == track) {
             compare(sequence, ready.segment, content);
         }
-        return new Taken(ready, sequence, placed, hasTimeline ? OptionalLong.empty() : title.timestamps.startMs(ready.segment, content));
+        return new Taken(
+                ready,
+                sequence,
+                placed,
+                hasTimeline ? OptionalLong.empty() : title.timestamps.startMs(ready.segment, content));
     }
 
     /** Drops those that are older than the first one that another manifest has placed. */

@@ -48,9 +48,7 @@ public final class ChunkedSegment implements PartSource {
     /** The segment that follows this one. Null unless the representation is CMAF in chunks, and its period goes on. */
     public static @Nullable PartSource after(
             Slot last, Representation one, byte @Nullable [] initialization, PackageFiles files) {
-        if (!one.isChunked()
-                || initialization == null
-                || new CmafChunks(initialization, 0).timescale() <= 0) {
+        if (!one.isChunked() || initialization == null || new CmafChunks(initialization, 0).timescale() <= 0) {
             return null;
         }
         double earlyUs = 1e6 * one.availabilityOffsetS();

@@ -145,17 +145,12 @@ class ChunkedSegmentTest {
     }
 
     private PackageFiles local() {
-        return new PackageFiles(
-                new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access()), true);
+        return new PackageFiles(new Input(List.of(folder.resolve("v.mpd").toString()), cdn.access()), true);
     }
 
     private PartSource fetched() {
         return source(new PackageFiles(
-                new Input(
-                        List.of(cdn.url("/v.mpd").toString()),
-                        cdn.access(),
-                        Input.Flag.PUBLIC_URLS),
-                true));
+                new Input(List.of(cdn.url("/v.mpd").toString()), cdn.access(), Input.Flag.PUBLIC_URLS), true));
     }
 
     private static PartSource source(PackageFiles files) {

@@ -13,7 +13,10 @@ public enum ViewFigure {
     STALLS_PER_SECOND(1_000, 1.0 / 1_000, "Times that a buffer ran dry, for each viewer."),
     START_SECONDS(1e-3, 60_000, "The mean time to the first picture."),
     BEHIND_LIVE_SECONDS(1e-3, 60_000, "The mean delay of live viewers who have not paused."),
-    SHORTFALL_RATIO(1, 1, "The share of the lowest rung's rate that does not arrive. Viewers stall once their buffers are spent.");
+    SHORTFALL_RATIO(
+            1,
+            1,
+            "The share of the lowest rung's rate that does not arrive. Viewers stall once their buffers are spent.");
 
     static final int COUNT = values().length;
 

@@ -111,8 +111,11 @@ public record ViewRow(Cohort cohort, Map<String, Double> figures) {
         boolean isRefused = get(ViewFigure.REFUSED_RATIO) >= Votes.NOTABLE_TROUBLE;
         List<String> harms = new ArrayList<>();
         boolean isStalled = get(ViewFigure.STALLED_RATIO) >= Votes.NOTABLE_TROUBLE;
-        if (!isStalled && get(ViewFigure.SHORTFALL_RATIO) > Math.max(Votes.NOTABLE_TROUBLE / 2, get(ViewFigure.STALLED_RATIO))) {
-            harms.add("get the lowest rung %d%% too slowly, and will stall once their buffers are spent".formatted(Math.round(100 * get(ViewFigure.SHORTFALL_RATIO))));
+        if (!isStalled
+                && get(ViewFigure.SHORTFALL_RATIO)
+                        > Math.max(Votes.NOTABLE_TROUBLE / 2, get(ViewFigure.STALLED_RATIO))) {
+            harms.add("get the lowest rung %d%% too slowly, and will stall once their buffers are spent"
+                    .formatted(Math.round(100 * get(ViewFigure.SHORTFALL_RATIO))));
         } else if (isStalled || !isRefused) {
             harms.add("are stalled for %d%% of the time".formatted(Math.round(100 * get(ViewFigure.STALLED_RATIO))));
         }

@@ -76,7 +76,9 @@ record Votes(double networks, double troubled, double trouble, double[] sums, do
         }
         double trouble = Math.max(
                 Math.max(sums[ViewFigure.STALLED_RATIO.ordinal()], sums[ViewFigure.REFUSED_RATIO.ordinal()]),
-                Math.max(sums[ViewFigure.SHORTFALL_RATIO.ordinal()], TROUBLE_OF_DOWNGRADE * sums[ViewFigure.DOWNGRADED_RATIO.ordinal()]));
+                Math.max(
+                        sums[ViewFigure.SHORTFALL_RATIO.ordinal()],
+                        TROUBLE_OF_DOWNGRADE * sums[ViewFigure.DOWNGRADED_RATIO.ordinal()]));
         return new Votes(1, trouble >= NOTABLE_TROUBLE ? 1 : 0, trouble, sums, voters);
     }
 }

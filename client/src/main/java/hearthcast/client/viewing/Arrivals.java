@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
 /** How many bytes of each title have come into a home, and for how long some were on their way. Thread-safe. */
-public final class Intake {
+public final class Arrivals {
     /** Those that a household plays, and those that its box is copying. */
     private static final int MOST_TITLES = 64;
 
@@ -24,7 +24,7 @@ public final class Intake {
     private final LongSupplier clockMs;
     private final SequencedMap<Integer, Flow> flows = new LinkedHashMap<>();
 
-    Intake(LongSupplier clockMs) {
+    Arrivals(LongSupplier clockMs) {
         this.clockMs = clockMs;
     }
 
