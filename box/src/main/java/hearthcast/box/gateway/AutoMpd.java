@@ -72,6 +72,9 @@ final class AutoMpd implements UnaryOperator<String> {
     }
 
     private static String edit(Pattern value, String text, UnaryOperator<String> change) {
-        return value.matcher(text).replaceFirst(found -> Matcher.quoteReplacement(change.apply(found.group())));
+        Matcher found = value.matcher(text);
+        return found.find()
+                ? text.substring(0, found.start()) + change.apply(found.group()) + text.substring(found.end())
+                : text;
     }
 }
