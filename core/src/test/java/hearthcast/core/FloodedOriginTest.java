@@ -76,6 +76,16 @@ class FloodedOriginTest {
     }
 
     @Test
+    void rootsOutlastAQueueAtTheOriginThatViewersGiveUpOn() {
+        start(4_000_000, 100, 20);
+        watch(Stage.LIVE, 4);
+        stage.transport.originQueueUs = 1_200_000;
+        watch(Stage.LIVE, 4);
+
+        assertThat(watch(Stage.LIVE, 3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
+    }
+
+    @Test
     void aViewerThatIsServedKeepsItsTurnWhileACrowdIsKeptWaiting() {
         start(SMALL_SHARE, 0, 120);
         stage.transport.silentTo = (_, holder) -> holder > Stage.id(FIRST_VIEWER);

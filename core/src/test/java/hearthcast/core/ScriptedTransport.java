@@ -194,6 +194,9 @@ final class ScriptedTransport implements Transport, Assembly {
 
     final Set<Long> silentOrigins = new HashSet<>();
 
+    /** How long each bid waits on its way to an origin. */
+    long originQueueUs;
+
     private final Stage stage;
 
     ScriptedTransport(Stage stage) {
@@ -218,7 +221,11 @@ final class ScriptedTransport implements Transport, Assembly {
             stage.path.accept(() -> stage.path.accept(() -> transfer.finish(Transfer.End.BROKEN)));
         } else if (!silentOrigins.contains(address)
                 && stage.leadsToSource(mirrors.contains(address) ? Stage.ORIGIN : address, ticket)) {
-            stage.path.accept(transfer::onArrival);
+            if (ticket.isCentral() && originQueueUs > 0) {
+                stage.after(originQueueUs, transfer::onArrival);
+            } else {
+                stage.path.accept(transfer::onArrival);
+            }
         }
         return transfer;
     }
