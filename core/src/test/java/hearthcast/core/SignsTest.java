@@ -22,6 +22,7 @@ import hearthcast.protocol.message.JoinDecoder;
 import hearthcast.protocol.message.NoticeDecoder;
 import hearthcast.protocol.message.Router;
 import hearthcast.protocol.message.WelcomeDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,33 @@ class SignsTest {
                         .flags()
                         .congested())
                 .isFalse();
+    }
+
+    @Test
+    void aBusyShardHeedsAQueueOutsideItsSocketUntilThatProvesToBeTheRoute() {
+        Stage town = new Stage(SHARD_A);
+        Shard shard = town.shard(SHARD_A);
+        town.origin(50_000_000);
+        shard.expect(new Queued(0, 0));
+        town.runMs(3_000);
+        Puppet home = new Puppet(town, 50);
+        List<Boolean> congested = new ArrayList<>();
+        for (int ms = 0; ms < 15_000; ms += 10) {
+            if (ms == 1_000) {
+                town.path = arrival -> town.after(64_000, arrival);
+            }
+            home.ask(SEGMENT, _ -> {});
+            town.runMs(10);
+            if (ms == 900 || ms == 2_500 || ms == 14_000) {
+                congested.add(town.sent(AnswerDecoder.TEMPLATE_ID)
+                        .getLast()
+                        .read(new AnswerDecoder())
+                        .flags()
+                        .congested());
+            }
+        }
+
+        assertThat(congested).containsExactly(false, true, false);
     }
 
     @Test

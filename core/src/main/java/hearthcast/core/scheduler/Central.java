@@ -22,6 +22,12 @@ final class Central {
     /** A poll that takes this much longer than the quickest has waited in the shard's own queue. */
     private static final long QUEUED_US = 70_000;
 
+    /**
+     * A delay that is not in the socket may be a longer route. But it may also be a limit on the machine's packets, which a busy
+     * shard must heed. So that takes it for the route only over about so many polls. See journal/mass-start.md.
+     */
+    private static final int ROUTE_POLLS = 64;
+
     /** The rate that it reports of its own datagrams rises at once, and falls over about this long. */
     private static final double SENDING_FADES_US = 5_000_000;
 
@@ -77,6 +83,7 @@ final class Central {
 
     private long down;
     private int asks;
+    private boolean isBusy;
     private long reportedBytes;
     private double sendingBytesPerS;
 
@@ -182,13 +189,14 @@ final class Central {
                 .toList();
     }
 
-    /** @param unqueued whether it is known not to have waited here, so that its trip is all the route's */
+    /** @param unqueued whether it is known not to have waited in the socket */
     void onCapacity(CapacityDecoder told, boolean tellsBids, boolean unqueued, long nowUs) {
         Origin origin = told.origin() < origins.size() ? origins.get(told.origin()) : null;
         if (origin != null && told.stampUs() > origin.stampUs && told.stampUs() <= nowUs) {
             long tripUs = nowUs - told.stampUs();
-            // Otherwise the quickest drifts up, in case the path has changed.
-            origin.leastTripUs = unqueued ? tripUs : Math.min(tripUs, origin.leastTripUs + 100);
+            // The quickest drifts up, in case the path has changed.
+            long driftUs = !unqueued ? 100 : (tripUs - origin.leastTripUs) / (isBusy ? ROUTE_POLLS : 1);
+            origin.leastTripUs = Math.min(tripUs, origin.leastTripUs + Math.max(0, driftUs));
             origin.queuedUs = tripUs - origin.leastTripUs;
             origin.stampUs = told.stampUs();
             origin.calendarLeadUs = told.wallMs() * 1_000 - nowUs;
@@ -230,6 +238,7 @@ final class Central {
             origin.turnstile.onPoll(nowUs - Math.min(nowUs, origin.awaitedSinceUs));
             origin.awaitedSinceUs = Math.min(nowUs, origin.awaitedSinceUs);
         }
+        isBusy = asks >= BUSY_ASKS;
         asks = 0;
         double sinceUs = (double) (nowUs - polledUs);
         sendingBytesPerS = Math.max(
