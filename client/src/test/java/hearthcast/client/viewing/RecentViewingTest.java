@@ -38,7 +38,7 @@ class RecentViewingTest {
 
     @Test
     void aLaterReleasesTalliesAndALiarsAreCutToSize() {
-        Stint stint = Json.MAPPER.readValue("[7,-5,1,0,0,0,0,0,0,0,0,0,9,9,9]", Stint.class);
+        Stint stint = Json.MAPPER.readValue("[7,-5,1,0,0,0,0,0,0,0,0,0,0,9,9,9]", Stint.class);
 
         assertThat(stint.toNumbers()).containsExactly(7, 0, 1);
     }
