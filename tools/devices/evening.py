@@ -72,11 +72,18 @@ def follows(home, manifest, read, files):
         status, text, _ = home.get(path + manifest.name)
         return list(read(text.decode())) if status == 200 else []
 
+    def fetched(name):
+        """A player asks again after a refusal, which an emulator earns by being slow."""
+        status, body, _ = home.get(path + name)
+        if status == 503:
+            say("refused:", body.decode().strip())
+        return status != 503 and [body]
+
     seen, got = set(wait("the channel", listed)), []
     while len(got) < LIVE_SEGMENTS:
         for name in wait("a new segment", lambda: [name for name in listed() if name not in seen]):
             seen.add(name)
-            got.append(home.get(path + name)[1])
+            got += wait(name, lambda: fetched(name))
     made = [file.read_bytes() for file in in_order(manifest.parent.glob(files))]
     places = [made.index(body) if body in made else body[:80] for body in got]
     check(all(body in made for body in got) and got == made[places[0] :][: len(got)], f"live, {manifest.name} gives the encoder's segments {places}")
@@ -97,7 +104,8 @@ def refuses_another_clusters_servers():
     stranger = on_device(viewer("stranger"))
     stranger.args[stranger.args.index("--join") + 1] = W / "other/join.json"
     stranger.start()
-    wait("a complaint", lambda: "not from this cluster's authority" in (W / "logs/stranger.log").read_text())
+    # It keeps quiet for its first ten rounds of calls.
+    wait("a complaint", lambda: "not from this cluster's authority" in (W / "logs/stranger.log").read_text(), 480)
     check(not (stranger.data / "identity.json").exists(), "it refuses servers that another authority certified")
     stranger.kill()
 
