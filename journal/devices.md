@@ -30,6 +30,21 @@ The plug-in for foreign functions needs no module of its own: nothing reaches it
 The JDK's HTTP server stays. Moving `Listener` to Netty would have put the schedulers' directory at risk for the sake of a box's `/metrics`, so Android gets a stand-in for plain HTTP.
 Copying the JDK's own module would have put modified GPL classes into the app.
 
+`HttpCaller` alone, against 0.6.0's client: four threads call one `Listener` by TLS in the same JVM. Three alternating runs on eight shared cores of a busy machine, so only the order is to be trusted.
+
+| Call | 0.6.0, a second | Now | 0.6.0, CPU µs | Now |
+|---|---|---|---|---|
+| Sends 2 MiB | 271, 201, 281 | 400, 264, 489 | 8,950 to 10,800 | 6,025 to 8,375 |
+| Gets 2 MiB | 201, 176, 182 | 309, 207, 344 | 8,300 to 12,475 | 7,325 to 9,500 |
+| Gets 2 bytes | 6,976, 6,072, 6,500 | 11,241, 11,961, 14,771 | 230 to 322 | 189 to 237 |
+
+The plug-in was not timed. `BatchingSocket` still calls `Libc` directly; an origin's writes and the kernel's clocks go through one constant.
+
+## What a list of APIs cannot show
+
+Android's regular expressions are ICU's, and its XML parser is its own. So, once, on its runtime: every class of ours was loaded, every string constant that the JDK takes as a pattern was
+compiled, and `Sampler` was run. Only `Listener`'s class for TLS failed to load, no pattern was refused, and every answer was the JDK's. No test repeats this.
+
 ## Wrong guesses
 
 - The trial's scan took a class's parents from JDK 25. It so missed `ExecutorService.close`, which Android lacks though it has `AutoCloseable`. The list now has Android's own parents.
@@ -38,3 +53,6 @@ Copying the JDK's own module would have put modified GPL classes into the app.
 - Android has no extended attributes in Java, so a stand-in was written to keep the cache's quick check. A test on its runtime showed that only origins use that check, and it went.
 - `-XX:+IgnoreUnrecognizedVMOptions` does not cover an unknown tag in `-Xlog`.
 - The drills' servers reach each other through `https.proxyHost`, which the JDK's client honoured unasked. `HttpCaller` does too.
+- The story first took every live segment at the first try, from a window of ten. Emulated 32-bit ARM plays 1.6 Mbps at about real time on a busy machine, and failed that twice: once for a cause that was not
+  recorded, and once by a refusal as `TOO_SLOW`. It now asks again after a 503, prints each, and has a window of 60. Every byte must still be the encoder's, with no segment missing. Its wait for a complaint
+  about certificates went from 2 minutes to 8.

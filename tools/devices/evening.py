@@ -1,5 +1,7 @@
 """One box's evening, among servers and a viewer that run as usual. Arguments: PLATFORM BOX_PROGRAM [ANDROIDS_JAVA]"""
 
+import errno
+import socket
 import subprocess
 import sys
 import time
@@ -113,9 +115,12 @@ def refuses_another_clusters_servers():
 def as_an_app(java):
     clockless = on_device(viewer("clockless"))
     clockless.env = shifted(86_400 - int(time.time()))
+    clockless.args[clockless.args.index("--gateway") + 1] = f"0.0.0.0:{clockless.port + 4}"
     up(clockless.start())
     right = clockless.get(f"/hls/{segments[0].name}")[1] == segments[0].read_bytes()
     check(right and clockless.m("start_time_seconds") < 2 * 86_400, "with its calendar in 1970 it enrols and plays")
+    with socket.socket(socket.AF_INET6) as caller:
+        check(caller.connect_ex(("::1", clockless.port + 4)) == errno.ECONNREFUSED, "a gateway on all of IPv4 takes no IPv6")
     clockless.kill()
 
     subprocess.run([java, "hearthcast.client.example.SaveTrack", C / "join.json", W / "library", "hls", W / "saved.ts"], check=True)
