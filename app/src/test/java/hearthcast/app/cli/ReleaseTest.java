@@ -81,14 +81,16 @@ class ReleaseTest {
     @Order(2)
     void aReleaseIsBuiltAfreshWhenASourceHasBeenDeleted() throws Exception {
         Files.delete(checkout.resolve("lab/src/main/resources/leftover.txt"));
-        Program release = launch("release", "out");
-        installed = unpack(release, "some where");
-        box = unpack(launch("release", "--box", "out"), "box");
-        library = unpack(launch("release", "--library", "out"), "library");
+        Program release = launch("release", "--library", "out");
+        library = unpack(release, "library");
         try (ExecutorService terminals = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<Program> other = terminals.submit(() -> launch("release", "--android", "out"));
-            arm32 = unpack(launch("release", "--box", "--arch=arm32", "out"), "arm32");
-            android = unpack(other.get(), "android");
+            Future<Program> ofBox = terminals.submit(() -> launch("release", "--box", "out"));
+            Future<Program> ofArm32 = terminals.submit(() -> launch("release", "--box", "--arch=arm32", "out"));
+            Future<Program> ofAndroid = terminals.submit(() -> launch("release", "--android", "out"));
+            installed = unpack(launch("release", "out"), "some where");
+            box = unpack(ofBox.get(), "box");
+            arm32 = unpack(ofArm32.get(), "arm32");
+            android = unpack(ofAndroid.get(), "android");
         }
         assertThat(launch("release", "--box", "--arch", "mips").err()).contains("arm64 or arm32");
         Program.run("rm", "-r", checkout.toString()).output();

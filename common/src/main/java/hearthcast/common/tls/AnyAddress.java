@@ -71,12 +71,14 @@ final class AnyAddress extends X509ExtendedTrustManager {
         return authorities.toArray(X509Certificate[]::new);
     }
 
-    /** An authority certifies no other, so only the peer's own certificate counts. */
+    /** An authority certifies no other, so only the peer's own certificate counts. That may itself be one that is trusted. */
     private void check(X509Certificate[] chain, String purpose) throws CertificateException {
         X509Certificate own = chain[0];
         try {
-            CertPathValidator.getInstance("PKIX")
-                    .validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(own)), rules);
+            if (!authorities.contains(own)) {
+                CertPathValidator.getInstance("PKIX")
+                        .validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(own)), rules);
+            }
         } catch (GeneralSecurityException e) {
             throw new CertificateException(
                     "PKIX validation failed: the certificate is not from this cluster's authority", e);
