@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * spacing that the shard sets. Turns soon lapse, so a crowd cannot save them up. See journal/turns.md.
  */
 final class OriginTurns {
-    /** A picture, its sound, an index and one read ahead. */
-    private static final int MOST_HELD = 4;
+    /** A root fetches every rung and the sound together, and may have two channels. */
+    private static final int MOST_HELD = 8;
 
     private static final long GIVEN_LIFE_US = 2_000_000;
 
@@ -34,8 +34,6 @@ final class OriginTurns {
 
     private static final long LONGEST_KNOCK_US = 4_000_000;
 
-    private static final long ROOT_SPACING_US = 1_000_000;
-
     private final HomeLink link;
     private final Asker asker;
 
@@ -50,7 +48,6 @@ final class OriginTurns {
     /** When the next standing turn comes, or came. */
     private long standingUs;
 
-    private long rootUs = Times.LONG_AGO;
     private long shard;
     private @Nullable Need knocking;
     private long overdueUs;
@@ -109,16 +106,6 @@ final class OriginTurns {
             waking.alarm.wakeAt(overdueUs);
         }
         return false;
-    }
-
-    /**
-     * A root asks nobody: shards appoint only a few for each channel, and everybody else waits for those. While the origin is
-     * silent, one bid at a time finds out as much as one for each segment that it lacks.
-     */
-    boolean takeAsRoot(boolean isUnheard) {
-        boolean isTaken = !isUnheard || link.nowUs() >= rootUs;
-        rootUs = isUnheard && isTaken ? link.nowUs() + ROOT_SPACING_US : rootUs;
-        return isTaken;
     }
 
     /** Whether one who has just got no turn is not merely waiting for a shard's answer. */
