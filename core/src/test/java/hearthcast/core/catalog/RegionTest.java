@@ -9,6 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegionTest {
     private static final int KEYS = 20_000;
@@ -31,6 +32,24 @@ class RegionTest {
         if (schedulers > 1) {
             assertThat(order.get(0) % schedulers).isNotEqualTo(order.get(1) % schedulers);
         }
+    }
+
+    @Test
+    void withASchedulerAtEachOfThreeSitesEveryShelfOutlivesASite() {
+        assertThat(keysWithBothKeepersAtOneSite(region(6, 3))).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a region does not know its schedulers' sites", withExceptions = AssertionError.class)
+    void withTwoAtEachEveryShelfOutlivesASite() {
+        assertThat(keysWithBothKeepersAtOneSite(region(6, 6))).isZero();
+    }
+
+    /** Schedulers are dealt round three sites. */
+    private static long keysWithBothKeepersAtOneSite(Region region) {
+        return LongStream.range(0, KEYS)
+                .filter(key -> region.choice(key, 0) % 3 == region.choice(key, 1) % 3)
+                .count();
     }
 
     @Test

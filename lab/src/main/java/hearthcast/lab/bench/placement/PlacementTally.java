@@ -13,17 +13,16 @@ final class PlacementTally {
     /** Stands for a request that was never decided. */
     static final long UNDECIDED_US = 10_000_000;
 
-    static final long BUDGET_US = 30_000;
-
     private static final long MOST_US = 4_000_000_000L;
 
     enum Time {
         /** From when an ask was due until it had its sources. */
         DECISION,
 
-        /** The same in a region that lost a scheduler: from then on, and in the first second alone. */
+        /** The same in a region that lost a scheduler: from then on, in the first second alone, and until then. */
         DECISION_AFTER_KILL,
         DECISION_AT_KILL,
+        DECISION_BEFORE_KILL,
 
         /** The same before an overload, during it, and once it should have passed. */
         BEFORE_OVERLOAD,
@@ -40,9 +39,8 @@ final class PlacementTally {
         /** For each box, from the restart of all schedulers until one of them knew its shelves. */
         BOX_REJOINED,
 
-        /** No times: in which second after that restart each request was due that had sources, and each that waited over 30 ms for them. */
+        /** No times: in which second after that restart each request was due that had sources. */
         SECOND_DECIDED,
-        SECOND_SLOW,
 
         /** From when a receipt was due until the ledger had credited it. */
         RECEIPT
@@ -73,12 +71,8 @@ final class PlacementTally {
         for (int span = 0; span < decided.length; span++) {
             decided[span] += requests * window.within(TrialWindow.SPANS.get(span), dueUs);
         }
-        recordSecond(Time.SECOND_DECIDED, window, dueUs, requests);
-    }
-
-    private void recordSecond(Time time, TrialWindow window, long dueUs, long requests) {
         if (dueUs >= window.restartUs()) {
-            record(time, (dueUs - window.restartUs()) / 1_000_000, requests);
+            record(Time.SECOND_DECIDED, (dueUs - window.restartUs()) / 1_000_000, requests);
         }
     }
 
@@ -92,7 +86,6 @@ final class PlacementTally {
 
     /** Times an ask that has brought sources. */
     void onAnswered(TrialWindow window, long dueUs, long tookUs) {
-        recordSecond(Time.SECOND_SLOW, window, dueUs, tookUs > BUDGET_US ? 1 : 0);
         for (int span = 0; span < decided.length; span++) {
             record(TrialWindow.SPANS.get(span), tookUs, window.within(TrialWindow.SPANS.get(span), dueUs));
         }

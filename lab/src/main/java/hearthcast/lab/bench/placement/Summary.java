@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 
 /** Turns a tally into the benchmark's figures. */
 final class Summary {
-    private static final double BUDGET_MS = PlacementTally.BUDGET_US / 1e3;
+    private static final double BUDGET_MS = 30;
 
     private Summary() {}
 
@@ -119,11 +119,10 @@ final class Summary {
         return overload;
     }
 
-    /** Service is back from the first second after which none leaves over a thousandth of the requests undecided or slow. */
+    /** Service is back from the first second after which none leaves over a thousandth of the requests undecided. */
     private static Map<String, Object> restart(PlacementTally tally, long perS) {
         List<Double> missed = LongStream.rangeClosed(0, Math.round(1e3 * tally.percentileMs(Time.SECOND_DECIDED, 100)))
-                .map(second ->
-                        perS - tally.inSecond(Time.SECOND_DECIDED, second) + tally.inSecond(Time.SECOND_SLOW, second))
+                .map(second -> perS - tally.inSecond(Time.SECOND_DECIDED, second))
                 .mapToObj(requests -> ratio(Math.max(0, requests), perS))
                 .toList();
         int back = missed.size();
@@ -134,8 +133,9 @@ final class Summary {
         if (back < missed.size()) {
             restart.put("back_after_s", back);
         }
-        restart.put("missed_each_second", missed);
+        restart.put("undecided_each_second", missed);
         restart.put("boxes_rejoined", tally.total(Time.BOX_REJOINED));
+        restart.put("first_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 0)) / 1e3);
         restart.put("median_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 50)) / 1e3);
         restart.put("last_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 100)) / 1e3);
         return restart;
@@ -153,6 +153,7 @@ final class Summary {
     /** From the kill on. */
     private static Map<String, Object> kill(PlacementTally tally) {
         Map<String, Object> kill = new LinkedHashMap<>();
+        kill.put("before_p999_ms", tally.percentileMs(Time.DECISION_BEFORE_KILL, 99.9));
         kill.put("p99_ms", tally.percentileMs(Time.DECISION_AFTER_KILL, 99));
         kill.put("p999_ms", tally.percentileMs(Time.DECISION_AFTER_KILL, 99.9));
         kill.put("first_second_p999_ms", tally.percentileMs(Time.DECISION_AT_KILL, 99.9));

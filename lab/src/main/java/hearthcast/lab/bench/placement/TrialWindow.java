@@ -53,6 +53,7 @@ record TrialWindow(long startUs, long fromUs, long toUs, long periodUs, long kil
                 scoredUntilUs(),
                 switch (span) {
                     case DECISION_AT_KILL -> killUs + AT_KILL_US;
+                    case DECISION_BEFORE_KILL -> killUs;
                     case BEFORE_OVERLOAD -> overloadUs();
                     case OVERLOADED -> overloadUs() + OVERLOAD_US;
                     default -> toUs;

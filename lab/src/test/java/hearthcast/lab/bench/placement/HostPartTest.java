@@ -95,17 +95,15 @@ class HostPartTest {
     void serviceIsBackFromTheSecondAfterTheLastThatMissedOverAThousandth() {
         TrialWindow window = new TrialWindow(0, 0, 6_000_000, 0, TrialWindow.NEVER, 1_000_000, 1);
         PlacementTally tally = new PlacementTally();
-        long[] covered = {1_000, 400, 1_000, 999, 1_000, 1_000};
+        long[] covered = {1_000, 400, 1_000, 998, 1_000, 1_000};
         for (int second = 0; second < covered.length; second++) {
             tally.onCovered(window, second * 1_000_000L, covered[second]);
         }
-        tally.onAnswered(window, 3_000_000, 31_000);
-        tally.onAnswered(window, 4_000_000, 29_000);
 
         assertThat(Summary.of(tally, 1))
                 .containsEntry("decisions_per_s", 1_000L)
                 .extractingByKey("restart", InstanceOfAssertFactories.MAP)
-                .containsEntry("missed_each_second", List.of(0.6, 0.0, 0.002, 0.0, 0.0))
+                .containsEntry("undecided_each_second", List.of(0.6, 0.0, 0.002, 0.0, 0.0))
                 .containsEntry("back_after_s", 3);
     }
 
