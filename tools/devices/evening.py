@@ -126,7 +126,7 @@ def as_an_app(java):
     subprocess.run([java, "hearthcast.client.example.SaveTrack", C / "join.json", W / "library", "hls", W / "saved.ts"], check=True)
     check((W / "saved.ts").read_bytes() == b"".join(file.read_bytes() for file in segments), "the library's example saves the film")
 
-    app = subprocess.Popen([java, "Embedding", C / "join.json", W / "embedded", "hls", hls.name], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    app = subprocess.Popen([java, "hearthcast.box.example.Embedding", C / "join.json", W / "embedded", "hls", hls.name], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     ids = set()
     for _ in range(2):
         its_id, source = app.stdout.readline().split()

@@ -23,4 +23,9 @@ public record Household(int slots, long uploadBytesPerS, long cacheBytes, Hours 
             throw new BadInput("the cache size and the monthly limit cannot be negative");
         }
     }
+
+    /** All day, and with no monthly limit. */
+    public Household(int slots, long uploadBytesPerS, long cacheBytes) {
+        this(slots, uploadBytesPerS, cacheBytes, Hours.ALWAYS, UNLIMITED);
+    }
 }

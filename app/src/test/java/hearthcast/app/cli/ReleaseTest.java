@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.app.demo.DemoInfo;
 import hearthcast.box.BoxInfo;
+import hearthcast.box.EmbeddedBox;
+import hearthcast.box.Household;
 import hearthcast.common.io.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -210,16 +212,32 @@ class ReleaseTest {
     @Order(7)
     void soDoTheBackportedArchives() throws Exception {
         String java = System.getProperty("java.home");
-        joinsAndPlays(
-                arm32.resolve("box"),
-                "env",
-                "JAVA_HOME=" + java,
-                arm32.resolve("hearthcast").toString());
-        joinsAndPlays(
-                android.resolve("box"),
-                java + "/bin/java",
-                "-jar",
-                android.resolve("hearthcast.jar").toString());
+        try (ExecutorService terminals = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> other = terminals.submit(() -> {
+                joinsAndPlays(arm32.resolve("box"), "env", "JAVA_HOME=" + java, arm32 + "/hearthcast");
+                return true;
+            });
+            joinsAndPlays(android.resolve("box"), java + "/bin/java", "-jar", android + "/hearthcast.jar");
+            other.get();
+        }
+    }
+
+    @Test
+    @Order(7)
+    void anEmbeddedBoxPlaysAndStartsAgainUnderItsId() throws Exception {
+        Path join = installed.resolve("demo-data/join.json");
+        List<Long> ids = new ArrayList<>();
+        for (int start = 0; start < 2; start++) {
+            try (EmbeddedBox embedded =
+                            EmbeddedBox.start(join, root.resolve("embedded"), new Household(0, 1, 0), null, null);
+                    InputStream bytes = URI.create(embedded.url("sample", "360p/00.m4s"))
+                            .toURL()
+                            .openStream()) {
+                assertThat(installed.resolve("demo-data/sample/360p/00.m4s")).hasBinaryContent(bytes.readAllBytes());
+                ids.add(embedded.id());
+            }
+        }
+        assertThat(ids.getLast()).isEqualTo(ids.getFirst());
     }
 
     private static void joinsAndPlays(Path data, String... program) throws Exception {

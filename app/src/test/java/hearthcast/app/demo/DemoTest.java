@@ -202,11 +202,14 @@ class DemoTest {
         demo.await("credit for the film", () -> creditedBytes(demo.succeed("ledger", "export")) >= filmBytes);
         String before = demo.succeed("ledger", "export");
         assertThat(creditedBytes(before)).isPositive();
-        List<Member> processes = demo.info().processes();
+        // A handle knows its process from a later one, or a thread, that is given the same id.
+        List<ProcessHandle> processes = demo.info().processes().stream()
+                .flatMap(member -> ProcessHandle.of(member.pid()).stream())
+                .toList();
 
         demo.stop();
         assertThat(root.resolve("demo/demo.json")).doesNotExist();
-        assertThat(processes).noneMatch(member -> ProcessHandle.of(member.pid()).isPresent());
+        assertThat(processes).isNotEmpty().noneMatch(ProcessHandle::isAlive);
         demo.startAgain();
 
         // Receipts that were still on their way may have been added since.
