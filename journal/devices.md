@@ -56,3 +56,5 @@ compiled, and `Sampler` was run. Only `Listener`'s class for TLS failed to load,
 - The story first took every live segment at the first try, from a window of ten. Emulated 32-bit ARM plays 1.6 Mbps at about real time on a busy machine, and failed that twice: once for a cause that was not
   recorded, and once by a refusal as `TOO_SLOW`. It now asks again after a 503, prints each, and has a window of 60. Every byte must still be the encoder's, with no segment missing. Its wait for a complaint
   about certificates went from 2 minutes to 8.
+- `AnyAddress` at first refused a certificate that is itself among the authorities, which the JDK accepts. The benchmark's nginx shows one.
+- `DemoTest` failed once in the same run, most likely by chance. It looked a stopped scheduler up by its id, which by then may be any thread's. It now holds each process's handle from before the stop.
