@@ -21,6 +21,9 @@ public final class Pacer {
     private static final int LEAST_PIECES = 8;
     private static final int PACKET_BYTES = 1_400;
 
+    /** Sockets also hold bytes back when the link is full. Pieces that were mostly headers would keep it so. */
+    private static final int LEAST_PIECE_BYTES = 256;
+
     private final Loop clock;
     private final EgressLimiter limiter;
     private final LongConsumer meter;
@@ -124,7 +127,8 @@ public final class Pacer {
         // Each piece pays for a packet's headers, so a small burst is cut into fewer.
         long pieces = Math.clamp(limiter.burstBytes() / PACKET_BYTES, 2, LEAST_PIECES);
         long share = (limiter.burstBytes() - slowBytes) / Math.max(pieces, 2L * slowFlows);
-        int piece = (int) Math.min(flow.wantedBytes, Math.max(1, share));
+        long least = Math.clamp(limiter.burstBytes() / pieces, 1, LEAST_PIECE_BYTES);
+        int piece = (int) Math.min(flow.wantedBytes, Math.max(least, share));
         if (heldBytes + piece > limiter.burstBytes() || !limiter.tryTake(piece, KernelClock.unslewedUs())) {
             return 0;
         }
