@@ -19,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,20 @@ class PacerTest {
             }
             assertThat(fetches.stream().map(OriginRig.Fetch::end)).contains(End.COMPLETE);
             assertThat(pieces).hasSizeLessThanOrEqualTo(2 * fetches.size());
+        }
+    }
+
+    @Test
+    void norDoesAFullLinkOnWhichEverySocketHoldsBytesBack() {
+        try (Loop loop = new Loop("clock")) {
+            EgressLimiter limiter = new EgressLimiter(CAP, 0);
+            Pacer pacer = new Pacer(loop, limiter, _ -> {});
+            limiter.empty(KernelClock.unslewedUs() - 1_000_000);
+            FlowTurns turns = new FlowTurns(loop, pacer);
+            Supplier<Flow> flows = () -> new Response(turns, null, null, 1);
+            Stream.generate(flows).limit(100).forEach(flow -> pacer.hold(flow, 150));
+
+            assertThat(pacer.take(flows.get(), 10_000)).isGreaterThanOrEqualTo(4 * (int) Pacer.HEADER_BYTES);
         }
     }
 
