@@ -76,4 +76,6 @@ In virtual time, as above, over 60 s. The runs with a liar draw nothing at rando
 No honest viewer was doubted in 24 runs, half of them with jitter and a household's upload. So their differences come from the questions' drawing on the same random numbers.
 I first asked only when the routes admitted to no queue. A liar that hid 130 ms of 200 then was never asked about.
 
+Those runs greeted both at once. That could have sent a region's origins 77,000 datagrams a second, outside their [turns](turns.md), so an origin is now asked only if the shard shows a queue.
+
 It has not run on real processes. Those runs also showed that a viewer at 200 ms gets only a quarter to a half of the limit in the minute after a household's upload, at 0.1% of loss, with or without this. That is not traced.

@@ -35,7 +35,7 @@ public final class Reach {
 
     private final HomeLink link;
     private final PeerPort peerPort;
-    private final QueueProbe queue = new QueueProbe();
+    private final QueueProbe queue = new QueueProbe(server -> hello(server, false));
     private volatile Router router;
     private long dueUs;
     private long greetedUs = -1;
@@ -144,9 +144,8 @@ public final class Reach {
     public void measureQueue(LongConsumer queueUs) {
         List<Long> origins = link.directory().topology().origins();
         if (!origins.isEmpty()) {
-            queue.begin(queueUs, link.nowUs());
-            hello(link.shard(link.me().id(), 0), false);
-            hello(origins.get(link.env().random().nextInt(origins.size())), false);
+            long origin = origins.get(link.env().random().nextInt(origins.size()));
+            queue.begin(link.shard(link.me().id(), 0), origin, queueUs, link.nowUs());
         }
     }
 

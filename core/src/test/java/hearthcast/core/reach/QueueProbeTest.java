@@ -12,7 +12,8 @@ class QueueProbeTest {
     private static final long ORIGIN = 2;
     private static final long ASKED_US = 1_000_000;
 
-    private final QueueProbe probe = new QueueProbe();
+    private final List<Long> greeted = new ArrayList<>();
+    private final QueueProbe probe = new QueueProbe(greeted::add);
     private final List<Long> queuesUs = new ArrayList<>();
 
     @BeforeEach
@@ -21,19 +22,27 @@ class QueueProbeTest {
     }
 
     @Test
-    void oneSlowServerMakesNoQueue() {
+    void noOriginIsAskedUnlessTheShardShowsAQueue() {
         ask(21_000, 300_000);
         assertThat(queuesUs).containsExactly(1_000L);
+        assertThat(greeted).containsExactly(SHARD);
     }
 
     @Test
-    void neitherARepeatNorAnOlderAnswerStandsForTheSecondServer() {
-        probe.begin(queuesUs::add, ASKED_US);
+    void aSlowShardMakesNoQueue() {
+        ask(300_000, 21_000);
+        assertThat(queuesUs).containsExactly(1_000L);
+        assertThat(greeted).containsExactly(SHARD, ORIGIN);
+    }
+
+    @Test
+    void neitherARepeatNorAnOlderAnswerStandsForTheOrigins() {
+        probe.begin(SHARD, ORIGIN, queuesUs::add, ASKED_US);
         probe.onWelcome(SHARD, ASKED_US, ASKED_US + 220_000);
         probe.onWelcome(SHARD, ASKED_US, ASKED_US + 221_000);
         probe.onWelcome(ORIGIN, 0, ASKED_US + 222_000);
         assertThat(queuesUs).isEmpty();
-        probe.onWelcome(ORIGIN, ASKED_US, ASKED_US + 230_000);
+        probe.onWelcome(ORIGIN, ASKED_US + 220_000, ASKED_US + 450_000);
         assertThat(queuesUs).containsExactly(200_000L);
     }
 
@@ -49,8 +58,8 @@ class QueueProbeTest {
     }
 
     private void ask(long shardUs, long originUs) {
-        probe.begin(queuesUs::add, ASKED_US);
+        probe.begin(SHARD, ORIGIN, queuesUs::add, ASKED_US);
         probe.onWelcome(SHARD, ASKED_US, ASKED_US + shardUs);
-        probe.onWelcome(ORIGIN, ASKED_US, ASKED_US + originUs);
+        probe.onWelcome(ORIGIN, ASKED_US + shardUs, ASKED_US + shardUs + originUs);
     }
 }

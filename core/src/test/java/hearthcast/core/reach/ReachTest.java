@@ -92,13 +92,13 @@ class ReachTest implements Env, Directory {
     }
 
     @Test
-    void theQueueOnTheLineIsMeasuredByTwoGreetings() {
+    void aQueueThatTheShardShowsIsCheckedAtAnOrigin() {
         List<Long> queuesUs = new ArrayList<>();
         reach.measureQueue(queuesUs::add);
         nowUs += 3 * SECOND / 10;
         run(1);
         assertThat(greetings).isEqualTo(2);
-        assertThat(queuesUs).containsExactly(2L * SECOND / 10);
+        assertThat(queuesUs).containsExactly(0L);
     }
 
     @Test

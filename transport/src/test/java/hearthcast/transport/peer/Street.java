@@ -68,7 +68,6 @@ final class Street implements Source {
     boolean provesAddress = true;
     long nowUs;
     int probes;
-    boolean serversAnswer = true;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atUs).thenComparingLong(Event::order));
@@ -119,17 +118,23 @@ final class Street implements Source {
         return secret == null || !provesAddress ? secret : new Secret(secret.key(), presented.holder());
     }
 
-    /** Two greetings, to servers 20 ms away. */
+    /** A greeting to a server 20 ms away, and another if that shows a queue. */
     @Override
     public void measureQueue(LongConsumer queueUs) {
         probes++;
-        long sentUs = nowUs;
-        if (serversAnswer && uplink.carry(100, () -> {}) && random.nextDouble() >= 4 * loss) {
-            uplink.carry(
-                    100,
-                    () -> after(20_000 + random.nextInt(jitterUs + 1), () -> {
-                        queueUs.accept(nowUs - sentUs - 20_000);
-                    }));
+        greet(firstUs -> {
+            if (firstUs > 30_000) {
+                greet(secondUs -> queueUs.accept(Math.min(firstUs, secondUs)));
+            } else {
+                queueUs.accept(firstUs);
+            }
+        });
+    }
+
+    private void greet(LongConsumer queueUs) {
+        long dueUs = nowUs + 20_000;
+        if (random.nextDouble() >= 2 * loss) {
+            uplink.carry(100, () -> after(20_000 + random.nextInt(jitterUs + 1), () -> queueUs.accept(nowUs - dueUs)));
         }
     }
 
