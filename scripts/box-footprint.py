@@ -194,6 +194,7 @@ def measure(folder, asked):
     box, info = start_box(cluster, data, "--metrics", "127.0.0.1:0", "--cache-gb", FILM_CACHE_GB, flags=asked.flags)
     _, viewer = start_box(cluster, folder / "viewer", "--slots", 0)
     wait_for("the box to copy its part of the film", lambda: metric(info, "box_cache_bytes") > 0.6 * FILM_CACHE_GB * 1e9)
+    run("set", "--fill-mbps", 0, "--cluster", cluster)  # or the larger cache takes the rest of the film, and plays it from there
     titles = [entry(FIRST_ID + number) for number in range(asked.titles)]
     load(cluster, titles)
     time.sleep(PUBLISH_EVERY_S)
@@ -228,6 +229,8 @@ def measure(folder, asked):
             done.set()
         for job in running:
             job.result()
+    if not watched:
+        raise SystemExit("the box played nothing from the network")
     return {
         "upload_mbps": round(sent * 8e-6 / seconds, 2),
         "play_mbps": round(watched * 8e-6 / seconds, 2),
