@@ -390,6 +390,11 @@ final class Stage implements Directory {
 
     /** From now on, messages of this type lack the fields from this offset on. */
     void leaveOutFrom(int type, int offset) {
+        leaveOutFrom(type, offset, datagram -> KEYS.credentials(Inbound.claimedHome(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length)).key());
+    }
+
+    /** The same for messages that are sealed with another key than a home's. */
+    void leaveOutFrom(int type, int offset, Function<Datagram, Key> keyOf) {
         lost = datagram -> {
             if (datagram.type() != type) {
                 return false;
@@ -402,9 +407,7 @@ final class Stage implements Directory {
             older.putBytes(body + offset, datagram.bytes(), body + block, sealed - body - offset);
             older.putShort(EnvelopeDecoder.BLOCK_LENGTH, (short) offset);
             older.putShort(EnvelopeDecoder.sealedBytesEncodingOffset(), (short) sealed);
-            Mac mac = new Mac();
-            assertThat(mac.useHomeKey(KEYS, 0, envelope.home())).isTrue();
-            older.putLong(sealed, mac.of(older, sealed));
+            older.putLong(sealed, new Mac().use(keyOf.apply(datagram)).of(older, sealed));
             path.accept(() -> deliver(new Datagram(datagram.from(), datagram.to(), older.byteArray())));
             return true;
         };

@@ -51,7 +51,8 @@ final class Stock implements RunCopy.Store {
             held.slivers()[rung] = shelves.slivers(reel, rung);
             any |= held.slivers()[rung] != 0;
         }
-        return any ? held : null;
+        // A cell is held whole, and the lowest rung's has all lone tracks in it.
+        return !any ? null : !reel.isLive() && isShelved(reel, 0) ? held.withCompanions() : held;
     }
 
     /** The chunks of this segment that it can send. */

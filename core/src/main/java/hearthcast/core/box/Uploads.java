@@ -75,7 +75,7 @@ final class Uploads implements Source {
             return turnAway(HomeCounter.LEASES_FORGED);
         }
         int index = Run.index(ticket.number());
-        int rung = guest.reel.rung(ticket.segment());
+        Reel reel = guest.reelOf(ticket.segment());
         if (!guest.accept(ticket, address)
                 || now >= guest.grant.endUs()
                 || index >= Run.leases(guest.grant.mint())
@@ -83,14 +83,14 @@ final class Uploads implements Source {
             return turnAway(HomeCounter.LEASES_STALE);
         }
         if (index < guest.leases
-                || !guest.mayTake(ticket.segment())
-                || (Pieces.mask(first, end) & ~host.pieces(guest.reel, ticket.segment())) != 0) {
+                || reel == null
+                || (Pieces.mask(first, end) & ~host.pieces(reel, ticket.segment())) != 0) {
             // The holder is out of date.
             guests.tell(guest);
             return turnAway(index < guest.leases ? HomeCounter.LEASES_STALE : HomeCounter.LEASES_NOT_HELD);
         }
         host.onUsed(guest, ticket.segment(), ticket.plea().rank());
-        Lease lease = new Lease(guest, ticket, rung, now, cutOff);
+        Lease lease = new Lease(guest, ticket, reel, reel.rung(ticket.segment()), now, cutOff);
         if (!host.isLending() || !makeRoom(lease, now)) {
             return turnAway(HomeCounter.BUSY_REPLIES);
         }
@@ -184,6 +184,7 @@ final class Uploads implements Source {
     private final class Lease extends Honoured {
         final Guest guest;
         final Ticket ticket;
+        final Reel reel;
         final int rung;
         final Rank rank;
         final long begunUs;
@@ -195,10 +196,11 @@ final class Uploads implements Source {
 
         private long endedUs;
 
-        Lease(Guest guest, Ticket ticket, int rung, long nowUs, Runnable cutOff) {
+        Lease(Guest guest, Ticket ticket, Reel reel, int rung, long nowUs, Runnable cutOff) {
             super(cutOff);
             this.guest = guest;
             this.ticket = ticket;
+            this.reel = reel;
             this.rung = rung;
             rank = guest.believe(ticket.plea(), rung, nowUs);
             // Whoever has used up its allowance is not believed about its deadline either.
@@ -224,7 +226,7 @@ final class Uploads implements Source {
             endedUs = link.nowUs();
             link.witness().leaseSpent(ticket);
             // Not by its proof, which a holder can withhold.
-            guest.charge(rank, rung, yielded ? 0 : (int) guest.reel.bytes(ticket), endedUs);
+            guest.charge(rank, rung, yielded ? 0 : (int) reel.bytes(ticket), endedUs);
             leases.remove(this);
             slots.free(endedUs);
             guest.isServed = false;
