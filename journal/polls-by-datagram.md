@@ -27,4 +27,12 @@ A way that drops large packets passes a quiet poll and loses a look-up. Had any 
 
 ## What it gained
 
-In a profile at 30,000 requests a second on busy cores, the calls took 1.0 µs a request. Over half of that was JSON and walking the tree of titles, so reports are packed, and plain answers are kept.
+`bench placement --mix homes --rate 30000`, one shard, on a quiet 32-core EPYC. The variants ran side by side on eight cores each, three times, before porters. No grant was wrong.
+
+| | Requests per CPU-second | p99.9, ms | Bytes allocated a request |
+|---|---|---|--:|
+| By HTTP | 37,200; 46,500; 43,500 | 12; 4; 12 | 2,310 |
+| By datagram, with reports in JSON | 61,700; 59,500; 62,800 | 6; 4; 6 | 1,000 |
+| With reports packed, and plain answers kept | 54,300; 59,300; 55,800 | **185**; 5; 7 | 800 |
+
+So datagrams saved 6.8 µs of 23, and no call fell back to HTTP. The trial had halved the cost of a mix with fewer asks.
