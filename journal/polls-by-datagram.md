@@ -36,3 +36,16 @@ A way that drops large packets passes a quiet poll and loses a look-up. Had any 
 | With reports packed, and plain answers kept | 54,300; 59,300; 55,800 | **185**; 5; 7 | 800 |
 
 So datagrams saved 6.8 µs of 23, and no call fell back to HTTP. The trial had halved the cost of a mix with fewer asks.
+
+**Packing showed no gain in the whole process,** and if anything a loss. Its mix also had homes show a tally, as real ones do, so the rows are not quite alike. In one profile of each, the calls fell from 1.00 to 0.64 µs a request,
+beside 4.1 and 4.2 for the shard, and it was kept for that and for the garbage. The mix's homes all poll from one version, which flatters the answers that are kept.
+
+## On real processes
+
+Two homes, one run each.
+
+| Trial | Result |
+|---|---|
+| Half of the answers lost; datagrams over 1,000 bytes lost | Played bytes were counted exactly, and a new title was found |
+| Schedulers and boxes of 0.6.0 | The same, by HTTP |
+| Every scheduler's TCP port shut | `status` named both after 89 s. It did not within 150 s when no home lent, since only beats then carry the word. |

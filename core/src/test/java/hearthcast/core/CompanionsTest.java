@@ -7,19 +7,19 @@ import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.core.ScriptedTransport.Scripted;
+import hearthcast.core.Stage.Datagram;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Track;
-import hearthcast.core.Stage.Datagram;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
 import hearthcast.protocol.auth.Receipt;
-import hearthcast.protocol.message.GreetDecoder;
-import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.message.AskDecoder;
+import hearthcast.protocol.message.GreetDecoder;
 import hearthcast.protocol.message.HaveDecoder;
+import hearthcast.protocol.wire.Fields;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,7 +96,8 @@ class CompanionsTest {
         Reel picture = Reel.of(stage.catalog, SEGMENT);
 
         assertThat(picture.hasCompanion(Reel.of(stage.catalog, SOUND))).isTrue();
-        assertThat(picture.hasCompanion(Reel.of(stage.catalog, SOUND + Shelf.RUN))).isFalse();
+        assertThat(picture.hasCompanion(Reel.of(stage.catalog, SOUND + Shelf.RUN)))
+                .isFalse();
         assertThat(Reel.of(stage.catalog, SOUND).hasCompanion(picture)).isFalse();
         assertThat(picture.hasCompanion(Reel.of(stage.catalog, Stage.LOW))).isFalse();
     }

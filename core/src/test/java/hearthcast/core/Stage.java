@@ -390,7 +390,12 @@ final class Stage implements Directory {
 
     /** From now on, messages of this type lack the fields from this offset on. */
     void leaveOutFrom(int type, int offset) {
-        leaveOutFrom(type, offset, datagram -> KEYS.credentials(Inbound.claimedHome(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length)).key());
+        leaveOutFrom(
+                type,
+                offset,
+                datagram -> KEYS.credentials(
+                                Inbound.claimedHome(new UnsafeBuffer(datagram.bytes()), datagram.bytes().length))
+                        .key());
     }
 
     /** The same for messages that are sealed with another key than a home's. */

@@ -42,7 +42,8 @@ final class Companion {
                 mayCome = !picture.hasSearched() || picture.lacking(nowUs) != 0;
                 break;
             }
-            mayCome |= picture.reel.end() == reel.first() && picture.reel.at(reel.first()).hasCompanion(reel);
+            mayCome |= picture.reel.end() == reel.first()
+                    && picture.reel.at(reel.first()).hasCompanion(reel);
         }
         return mayCome && !search.hasAsked() ? nowUs + LOOK_EVERY_US : nowUs;
     }
@@ -53,7 +54,8 @@ final class Companion {
                 .filter(link -> link.isConnected() && link.faults == 0 && link.serves(largestBytes))
                 .toList();
         if (fit.size() < Pool.ENOUGH
-                || fit.stream().mapToDouble(Link::bytesPerS).sum() < SUPPLIED_TIMES * picture.reel.bytesPerS(picture.bestRung())) {
+                || fit.stream().mapToDouble(Link::bytesPerS).sum()
+                        < SUPPLIED_TIMES * picture.reel.bytesPerS(picture.bestRung())) {
             return false;
         }
         fit.stream()
