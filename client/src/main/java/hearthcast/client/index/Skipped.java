@@ -32,6 +32,13 @@ public final class Skipped {
         sinceDateMs += durationMs;
     }
 
+    public Skipped copy() {
+        Skipped copy = new Skipped();
+        copy.date = date;
+        copy.sinceDateMs = sinceDateMs;
+        return copy;
+    }
+
     /** Gives the next segment's tags a date, if only an earlier one had it. */
     public void date(List<PlaylistLine> tags) {
         Instant next = tags.stream().noneMatch(tag -> tag.tag().equals(DATE)) ? nextDate() : null;

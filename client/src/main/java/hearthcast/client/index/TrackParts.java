@@ -3,6 +3,7 @@ package hearthcast.client.index;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,6 +46,12 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
 
     /** The notes of an index with these manifests, whole, and these parts by track. */
     public static Map<String, String> notes(Map<String, String> manifests, Map<Integer, TrackParts> byTrack) {
+        return notes(manifests, _ -> 0, byTrack);
+    }
+
+    /** @param inPages by a playlist's path, how many of its segments are in pages that its text only marks */
+    public static Map<String, String> notes(
+            Map<String, String> manifests, ToLongFunction<String> inPages, Map<Integer, TrackParts> byTrack) {
         Map<String, String> notes = new HashMap<>();
         byTrack.forEach((track, parts) -> notes.put(NOTE + track, parts.text()));
         manifests.forEach((path, text) -> {
@@ -52,7 +59,7 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
                 notes.put(
                         NEXT_NOTE + path,
                         Long.toString(
-                                text.lines().mapToLong(TrackParts::numbersIn).sum()));
+                                text.lines().mapToLong(TrackParts::numbersIn).sum() + inPages.applyAsLong(path)));
             }
         });
         return notes;

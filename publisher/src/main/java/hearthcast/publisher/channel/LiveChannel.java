@@ -154,7 +154,7 @@ public final class LiveChannel {
     private long warnMs = Long.MIN_VALUE;
 
     /** The last index that a standby has read of its edition, in case the origins lose them all. */
-    private @Nullable TitleIndex known;
+    private PageCache.@Nullable Packed known;
 
     private PageCache pages = new PageCache();
     private PartWatch parts = new PartWatch();
@@ -623,7 +623,7 @@ public final class LiveChannel {
         }
         if (known == null || (nowMs >= renewMs && !newest.equals(before))) {
             renewMs = nowMs + RENEW_EVERY_MS;
-            TitleIndex stored = newestIndex(nowMs);
+            PageCache.Packed stored = newestIndex(nowMs);
             known = stored == null ? known : stored;
         }
         RuntimeException problem = lookout.problem();
@@ -731,30 +731,31 @@ public final class LiveChannel {
     }
 
     /** Throws {@link BadInput} if players could not follow this publisher on from it. */
-    private @Nullable TitleIndex newestIndex(long nowMs) throws IOException {
-        TitleIndex index;
+    private PageCache.@Nullable Packed newestIndex(long nowMs) throws IOException {
+        PageCache.Packed packed;
         try {
-            index = pages.readIndex(destination, newest);
+            packed = pages.read(destination, newest);
         } catch (Pager.Missing e) {
             if (nowMs - sinceMs < RETURN_MS) {
                 throw e;
             }
             return null; // The channel cannot wait for good, and goes on as if the index were lost.
         }
+        TitleIndex index = packed == null ? null : packed.head();
         if (index != null && !index.hasEnded() && !index.playlists().keySet().containsAll(stream.entries())) {
             throw PackageFiles.bad(
                     "", name + " plays at " + index.entry() + ", so a standby's playlist needs that name too", null);
         }
-        return index;
+        return packed;
     }
 
     private boolean adopt(Title watched, long nowMs) throws IOException {
-        TitleIndex stored = newestIndex(nowMs);
-        TitleIndex index = stored == null ? known : stored;
-        known = index;
+        PageCache.Packed stored = newestIndex(nowMs);
+        known = stored == null ? known : stored;
         if (stored == null && nowMs - sinceMs < START_GRACE_MS) {
             return false; // A publisher that is well needs this long to find that its edition is lost.
         }
+        TitleIndex index = known == null ? null : known.whole();
         boolean isAway = index == null && !destination.store().isLost(watched.id());
         if (isAway && nowMs - sinceMs < RETURN_MS) {
             return false;

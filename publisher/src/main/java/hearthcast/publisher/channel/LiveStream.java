@@ -1,6 +1,7 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
+import hearthcast.client.index.Pages;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
@@ -12,6 +13,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack;
 import hearthcast.publisher.read.Input;
@@ -89,12 +91,11 @@ public final class LiveStream {
 
     private @Nullable LiveListing listing;
     private Map<String, String> published = Map.of();
-    private Map<String, List<Piece>> retained = Map.of();
-    private @Nullable TitleIndex lastIndex;
-    private @Nullable TitleIndex lastHead;
+    private LiveFiles.Retained retained = new LiveFiles.Retained(Map.of(), List.of());
+    private Pager.@Nullable Paged last;
 
     /** The last that players may have seen. Unlike a later one, it names only segments that origins have confirmed. */
-    private @Nullable TitleIndex offeredIndex;
+    private Pager.@Nullable Paged offered;
 
     /** The last that it has stored in its present edition. */
     private Mending.@Nullable Confirmed confirmed;
@@ -144,7 +145,7 @@ public final class LiveStream {
         this.live = new LiveTitle(input, env.calendar(), untold::add);
         this.notices = notices;
         this.source = new LiveSource(live);
-        this.pager = new Pager(live.files);
+        this.pager = new Pager(live.files, live.stowage);
         this.mending = new Mending(live, source, pager, env.background());
         this.endAfterMs = endAfterMs;
     }
@@ -156,7 +157,9 @@ public final class LiveStream {
 
     /** A fresh view of the same source, to look at and never to take from. Its folder need not be there just now. */
     LiveSource newLookout() {
-        return new LiveSource(new LiveTitle(live.source, live.calendar, _ -> {}));
+        LiveTitle lookout = new LiveTitle(live.source, live.calendar, _ -> {});
+        lookout.isLookout = true;
+        return new LiveSource(lookout);
     }
 
     /** Call before it reads anything, if its programme is to begin without its channel's past. */
@@ -178,9 +181,9 @@ public final class LiveStream {
     @Nullable
     LiveStream reunite(Reunion reunion, Supplier<LiveStream> streams, Destination destination, long nowMs)
             throws IOException {
-        Reunion.Outcome outcome = prologue == null || source.hasEnded() || !prologue.equals(Prologue.of(lastIndex))
+        Reunion.Outcome outcome = prologue == null || source.hasEnded() || !prologue.equals(Prologue.of(lastIndex()))
                 ? null
-                : reunion.poll(live, listing().title().id(), lastIndex(), nowMs);
+                : reunion.poll(live, listing().title().id(), Objects.requireNonNull(last), nowMs);
         if (outcome == null) {
             return null;
         }
@@ -306,7 +309,7 @@ public final class LiveStream {
     }
 
     Recording recording() {
-        return new Recording(listing().title().id(), Objects.requireNonNull(lastIndex));
+        return new Recording(listing().title().id(), Objects.requireNonNull(last).whole());
     }
 
     Title edition() {
@@ -326,8 +329,8 @@ public final class LiveStream {
     void adopt(Destination destination, Title title, Adoption from, Map<Integer, Long> newest, long nowMs)
             throws IOException {
         TitleIndex index = from.index();
-        lastIndex = index;
-        offeredIndex = index;
+        last = Pager.Paged.of(index);
+        offered = last;
         clocks = index.notes().getOrDefault(IndexAge.NOTE, "");
         lateMs = IndexAge.lateMs(index);
         prologue = Prologue.of(index);
@@ -394,7 +397,7 @@ public final class LiveStream {
 
     /** That in which the adopted index was written. A publisher of 0.5.0 does not say, and is taken for the edition's first. */
     int adoptedTerm() {
-        return Integer.parseInt(Objects.requireNonNull(lastIndex).notes().getOrDefault(TERM_NOTE, "0"));
+        return Integer.parseInt(lastIndex().notes().getOrDefault(TERM_NOTE, "0"));
     }
 
     /** Whether players of its playlists can go back to its start, or at least so far. */
@@ -420,18 +423,19 @@ public final class LiveStream {
                         .anyMatch(mpd -> mpd.millis(mpd.root(), "timeShiftBufferDepth", leastMs) >= leastMs);
     }
 
+    /** Without its sealed past. */
     TitleIndex lastIndex() {
-        return Objects.requireNonNull(lastIndex);
+        return Objects.requireNonNull(last).recent();
     }
 
     /** Whether players get an MPD of it. */
     boolean hasMpd() {
-        return Objects.requireNonNull(lastIndex).playlists().values().stream().anyMatch(TitleIndex::isMpd);
+        return lastIndex().playlists().values().stream().anyMatch(TitleIndex::isMpd);
     }
 
     /** Has a fresh stream carry this one's programme on, after a {@link Leap}. */
     LiveStream leapTo(LiveStream fresh, Destination destination, boolean isWindowLost, long nowMs) throws IOException {
-        return leapTo(fresh, Objects.requireNonNull(offeredIndex), destination, isWindowLost, nowMs);
+        return leapTo(fresh, Objects.requireNonNull(offered).whole(), destination, isWindowLost, nowMs);
     }
 
     private LiveStream leapTo(
@@ -480,9 +484,8 @@ public final class LiveStream {
                             ? Set.of()
                             : destination.store().stock(listing().title().id()));
         }
-        Mending.Confirmed last = isListed ? confirmed : null;
-        if (last != null) {
-            mending.poll(destination.store(), last, nowMs);
+        if (isListed && confirmed != null) {
+            mending.poll(destination.store(), confirmed, nowMs);
         }
         refresh(nowMs);
         ended = isEndDue(destination, nowMs) && mayEnd.getAsBoolean();
@@ -607,7 +610,7 @@ public final class LiveStream {
         Map<String, String> texts = source.render(ended, offeredTracks);
         retained = live.files.retained(nowMs);
         // A promised segment changes no text when it comes.
-        boolean hadPromised = lastIndex != null && !lastIndex.promising().isEmpty();
+        boolean hadPromised = last != null && !lastIndex().promising().isEmpty();
         if (texts.equals(published) && !live.files.hasUnsent() && !hadPromised) {
             return;
         }
@@ -620,7 +623,7 @@ public final class LiveStream {
         notes.putAll(live.notes);
         if (listing().title().hasParts() && !ended) {
             List<Integer> current = tracks().stream().map(LiveTrack::track).toList();
-            notes.putAll(TrackParts.notes(texts, live.parts.stated(listing().title(), current, indexes.next())));
+            notes.putAll(TrackParts.notes(texts, path -> live.stowage.segmentsMarked(path, texts.getOrDefault(path, "")), live.parts.stated(listing().title(), current, indexes.next())));
         }
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         if (!clocks.isEmpty()) {
@@ -636,21 +639,19 @@ public final class LiveStream {
                     listing().title().id(), listedMs + lateMs, env.calendar().millis(), clocks));
         }
         notes.compute(TitleIndex.PROLOGUE_NOTE, (_, _) -> prologue == null ? null : prologue.toNote());
-        TitleIndex whole = new TitleIndex(
+        TitleIndex recent = new TitleIndex(
                 entries().getFirst(),
                 texts,
-                retained,
+                retained.loose(),
                 rungs,
                 ended,
                 env.calendar().millis(),
                 Map.of(),
                 indexes.hasDeltas(live.tracks()),
                 notes);
-        TitleIndex head = pager.head(whole, listing().title().id(), nowMs);
-        lastHead = head;
-        lastIndex = whole.with(texts, retained, notes, head.pages());
+        last = pager.page(recent, retained.stowed(), listing().title().id(), nowMs);
         unsent.addAll(EditionPart.batches(live.files.takeUnsent()));
-        unsent.add(indexes.write(head, source.segmentMs(), nowMs));
+        unsent.add(indexes.write(last.head(), source.segmentMs(), nowMs));
     }
 
     private void noteClocks(Destination destination) throws IOException {
@@ -680,14 +681,14 @@ public final class LiveStream {
             EditionPart first = unsent.getFirst().getFirst();
             if (first.track() == TrackLayout.INDEX_TRACK) {
                 offeredIndexes = first.sequence() + 1;
-                offeredIndex = lastIndex;
+                offered = last;
                 live.parts.onSegmentsUploaded();
             }
             put(destination, EditionPart.read(id, unsent.getFirst()));
             unsent.removeFirst();
             if (first.track() == TrackLayout.INDEX_TRACK) {
                 confirmed = new Mending.Confirmed(
-                        Objects.requireNonNull(lastHead), SegmentKey.of(id, first.track(), first.sequence()));
+                        Objects.requireNonNull(last).head(), SegmentKey.of(id, first.track(), first.sequence()));
             }
             sentAtMs = nowMs;
         }
@@ -718,11 +719,13 @@ public final class LiveStream {
         boolean keepsRoom = mending.keepsRoom();
         Stream.concat(
                         Stream.concat(indexes.oldestKept(id, live.tracks()), pager.keys(id)),
-                        retained.values().stream()
+                        Stream.concat(
+                                retained.loose().values().stream()
                                 .flatMap(List::stream)
                                 .filter(piece -> piece.inline() == null)
-                                .filter(piece -> !keepsRoom || piece.track() < TrackLayout.FIRST_MEDIA_TRACK)
-                                .map(piece -> piece.key(id)))
+                                .map(piece -> piece.key(id)),
+                                retained.stowed().stream().flatMap(page -> page.spans().stream()).map(Pages.Span::first))
+                                .filter(key -> !keepsRoom || SegmentKey.track(key) < TrackLayout.FIRST_MEDIA_TRACK))
                 .filter(key -> !live.files.isOwed(SegmentKey.track(key)))
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));
         for (long key : oldest.values()) {

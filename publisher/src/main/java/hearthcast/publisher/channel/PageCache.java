@@ -1,5 +1,6 @@
 package hearthcast.publisher.channel;
 
+import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
@@ -14,9 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class PageCache {
     private final Map<Long, byte[]> pages = new HashMap<>();
 
-    /** The last of these indexes with all its pages, unless no origin in reach has it. */
+    /** A head, and all its pages as they are stored. */
+    record Packed(TitleIndex head, int edition, Map<Long, byte[]> pages) {
+        TitleIndex whole() throws IOException {
+            return Pager.whole(head, edition, pages::get);
+        }
+    }
+
+    /** The last of these indexes, unless no origin in reach has it. Throws {@link Pager.Missing} if none has one of its pages. */
     @Nullable
-    TitleIndex readIndex(Destination destination, Map<Integer, Long> newest) throws IOException {
+    Packed read(Destination destination, Map<Integer, Long> newest) throws IOException {
         Long key = newest.get(TrackLayout.INDEX_TRACK);
         TitleIndex head = LiveStream.readHead(destination, newest);
         if (key == null || head == null) {
@@ -25,12 +33,11 @@ final class PageCache {
         int edition = SegmentKey.title(key);
         pages.keySet()
                 .retainAll(head.pages().pieces().map(page -> page.key(edition)).collect(Collectors.toSet()));
-        return Pager.whole(head, edition, page -> {
-            byte[] content = pages.containsKey(page)
-                    ? pages.get(page)
-                    : destination.store().read(page);
-            pages.compute(page, (_, _) -> content);
-            return content;
-        });
+        for (Piece page : head.pages().pieces().toList()) {
+            if (!pages.containsKey(page.key(edition))) {
+                pages.put(page.key(edition), Pager.read(page, edition, destination.store()::read));
+            }
+        }
+        return new Packed(head, edition, Map.copyOf(pages));
     }
 }

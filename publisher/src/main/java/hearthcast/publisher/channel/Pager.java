@@ -8,6 +8,9 @@ import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.publisher.live.LiveFiles;
+import hearthcast.publisher.live.Stowage;
+import hearthcast.publisher.live.Stowage.StowedFiles;
+import hearthcast.publisher.live.Stowage.StowedText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,21 +21,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one edition's live indexes into heads and {@link Pages}, and back. The rest of the publisher sees only whole indexes. A page
+ * Turns one edition's live indexes into heads and {@link Pages}, and back. The rest of the publisher sees whole indexes, but for a past that it has sealed. A page
  * stays for as long as the index has all that is in it, so filling, sliding and splicing need no rules here. For one thread.
  */
 final class Pager {
     /** A page that no head names any more stays for gateways that are behind, as long as a segment does at least. */
     private static final long KEPT_MS = 120_000;
-
-    /** Tells a page's text from its neighbours', so that a gateway has few places to try. */
-    private static final int OPENING_CHARS = 96;
 
     /** A head names a page that no origin in reach has. */
     static final class Missing extends IOException {
@@ -48,10 +49,28 @@ final class Pager {
         byte @Nullable [] read(long key) throws IOException;
     }
 
+    /** @param recent the index without its sealed past, which the other two hold */
+    record Paged(TitleIndex head, TitleIndex recent, List<StowedText> texts, List<StowedFiles> files) {
+        /** Another publisher's. */
+        static Paged of(TitleIndex whole) {
+            return new Paged(whole, whole, List.of(), List.of());
+        }
+
+        /** It costs as much as the event is long. */
+        TitleIndex whole() {
+            Map<String, String> playlists = new HashMap<>(recent.playlists());
+            Map<String, String> notes = new HashMap<>(recent.notes());
+            Stream.of(playlists, notes).forEach(all -> all.replaceAll((_, text) -> Stowage.expand(text, texts)));
+            Map<String, List<Piece>> all = new HashMap<>(recent.files());
+            files.forEach(page -> page.files().forEach((name, more) -> all.merge(name, more, Pager::join)));
+            return recent.with(playlists, all, notes, recent.pages());
+        }
+    }
+
     private record Stored(Piece piece, long namedMs) {}
 
     private final LiveFiles files;
-    private final TextCutter texts = new TextCutter();
+    private final TextCutter texts;
     private final FileCutter pieces = new FileCutter();
 
     /** By id. */
@@ -60,6 +79,11 @@ final class Pager {
     private boolean hasSent;
 
     Pager(LiveFiles files) {
+        this(files, new Stowage());
+    }
+
+    Pager(LiveFiles files, Stowage stowage) {
+        this.texts = new TextCutter(stowage);
         this.files = files;
     }
 
@@ -98,26 +122,42 @@ final class Pager {
 
     /** Gives the index's new pages their places among the files, which have to be stored before the head that it returns. */
     TitleIndex head(TitleIndex whole, int edition, long nowMs) {
+        return page(whole, List.of(), edition, nowMs).head;
+    }
+
+    /** The same for one whose playlists may mark pages already, and which lacks these files. */
+    Paged page(TitleIndex given, List<StowedFiles> stowed, int edition, long nowMs) {
         hasSent = false;
-        Map<String, TextPage> textPages = new LinkedHashMap<>();
-        Map<String, String> playlists = new TreeMap<>(whole.playlists());
-        Map<String, String> notes = new TreeMap<>(whole.notes());
+        Map<String, StowedText> stowedTexts = new LinkedHashMap<>();
+        Map<String, String> playlists = new TreeMap<>(given.playlists());
+        Map<String, String> notes = new TreeMap<>(given.notes());
         int manifests = playlists.size();
-        TextCutter.Listener listing = (id, text) -> textPages.put(id, list(id, text, nowMs));
+        Consumer<StowedText> listing = page -> stowedTexts.put(page.id(), page);
         playlists.replaceAll((path, text) -> texts.cut(path, text, manifests, listing));
         notes.replaceAll((subject, text) ->
                 subject.startsWith(TitleIndex.SEQUEL_NOTE) ? texts.cut(subject, text, manifests, listing) : text);
-        FileCutter.Cut cut = pieces.cut(whole.files(), edition);
+        List<TextPage> textPages = stowedTexts.values().stream()
+                .map(page -> new TextPage(page.id(), store(page.id(), page::packed, nowMs), page.opening(), page.chars()))
+                .toList();
         List<FilePage> filePages = new ArrayList<>();
+        for (StowedFiles page : stowed) {
+            filePages.add(new FilePage(
+                    page.id(), store(page.id(), page::packed, nowMs), page.names(), page.sharesFiles(), page.spans()));
+        }
+        FileCutter.Cut cut = pieces.cut(given.files(), edition);
         for (FileCutter.Sheaf sheaf : cut.sheaves()) {
-            Piece piece = store(sheaf.id(), () -> FilePage.toFields(sheaf.files()), nowMs);
-            filePages.add(new FilePage(sheaf.id(), piece, sheaf.names(), sheaf.isPartOf(whole.files()), sheaf.spans()));
+            Supplier<byte[]> packed = () -> TitleIndex.pack(FilePage.toFields(sheaf.files()));
+            boolean sharesFiles = sheaf.isPartOf(given.files())
+                    || stowed.stream().anyMatch(page -> page.sharesFiles() && page.names().mayInclude(sheaf.names().first()));
+            filePages.add(new FilePage(sheaf.id(), store(sheaf.id(), packed, nowMs), sheaf.names(), sharesFiles, sheaf.spans()));
+            files.stow(sheaf.files(), () -> new StowedFiles(sheaf.id(), packed.get(), sheaf.names(), sharesFiles, sheaf.spans()));
         }
         if (hasSent) {
             files.fill(TrackLayout.ASSET_TRACK, files.nextSequence(TrackLayout.ASSET_TRACK) + Pages.FOLLOWED_BY);
         }
         stored.values().removeIf(page -> nowMs - page.namedMs > KEPT_MS);
-        return whole.with(playlists, cut.loose(), notes, new Pages(List.copyOf(textPages.values()), filePages));
+        TitleIndex head = given.with(playlists, cut.loose(), notes, new Pages(textPages, filePages));
+        return new Paged(head, given.with(given.playlists(), given.files(), given.notes(), head.pages()), List.copyOf(stowedTexts.values()), stowed);
     }
 
     /** Those that origins should keep. */
@@ -125,21 +165,15 @@ final class Pager {
         return stored.values().stream().map(page -> page.piece.key(edition));
     }
 
-    private TextPage list(String id, String text, long nowMs) {
-        int end = Math.min(text.length(), OPENING_CHARS);
-        String opening = text.substring(0, Character.isHighSurrogate(text.charAt(end - 1)) ? end - 1 : end);
-        return new TextPage(id, store(id, () -> TextPage.toFields(text), nowMs), opening, text.length());
-    }
-
-    private Piece store(String id, Supplier<byte[]> fields, long nowMs) {
+    private Piece store(String id, Supplier<byte[]> packed, long nowMs) {
         Stored page = stored.get(id);
-        Piece piece = page == null ? files.sendPage(TitleIndex.pack(fields.get())) : page.piece;
+        Piece piece = page == null ? files.sendPage(packed.get()) : page.piece;
         hasSent |= page == null;
         stored.put(id, new Stored(piece, nowMs));
         return piece;
     }
 
-    private static byte[] read(Piece page, int edition, Reader origins) throws IOException {
+    static byte[] read(Piece page, int edition, Reader origins) throws IOException {
         byte[] content = origins.read(page.key(edition));
         if (content == null || !page.matches(content)) {
             throw new Missing(page.key(edition));

@@ -86,11 +86,11 @@ final class Reunion {
 
     /** Null until it is settled what comes before this index of a running programme. */
     @Nullable
-    Outcome poll(LiveTitle live, int edition, TitleIndex present, long nowMs) throws IOException {
-        Prologue awaited = Prologue.of(present);
+    Outcome poll(LiveTitle live, int edition, Pager.Paged present, long nowMs) throws IOException {
+        Prologue awaited = Prologue.of(present.recent());
         // What its own encoder lists may be all that is needed.
-        Sighting seen = awaited == null || LiveFiles.owesPast(present) ? null : sight(awaited.edition(), nowMs);
-        return seen == null ? null : settle(live, edition, present, seen);
+        Sighting seen = awaited == null || LiveFiles.owesPast(present.recent()) ? null : sight(awaited.edition(), nowMs);
+        return seen == null ? null : settle(live, edition, present.whole(), seen);
     }
 
     /** The same for the name's recording, whoever wrote it, and it lists the result. Tells whether nothing is left to wait for. */
@@ -177,11 +177,8 @@ final class Reunion {
                 .orElse(null);
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
         try {
-            return new Sighting(
-                    id,
-                    edition,
-                    pages.readIndex(destination, destination.store().newest(id)),
-                    haveAllAnswered);
+            PageCache.Packed index = pages.read(destination, destination.store().newest(id));
+ return new Sighting(id, edition, index == null ? null : index.whole(), haveAllAnswered);
         } catch (Pager.Missing _) {
             return new Sighting(id, edition, null, haveAllAnswered);
         }

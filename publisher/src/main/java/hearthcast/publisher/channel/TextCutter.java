@@ -3,14 +3,21 @@ package hearthcast.publisher.channel;
 import hearthcast.client.index.Pages;
 import hearthcast.client.index.Pages.TextPage;
 import hearthcast.client.index.TitleIndex;
+import hearthcast.publisher.live.Stowage;
+import hearthcast.publisher.live.Stowage.StowedText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Cuts the past out of live manifests, into the same pages as the last time wherever their text is still there. For one thread. */
 final class TextCutter {
@@ -29,47 +36,66 @@ final class TextCutter {
     private static final Pattern PERIOD = Pattern.compile("<(?:[\\w.-]+:)?Period[\\s>]");
     private static final Pattern RUN_OR_END = Pattern.compile("<(?:[\\w.-]+:)?S\\s|</(?:[\\w.-]+:)?SegmentTimeline>");
 
-    /** Hears of each page that a head marks. */
-    interface Listener {
-        void onPage(String id, String text);
+    private record Page(StowedText stowed, String text) {}
+
+    private final Stowage stowage;
+
+    /** By the manifest's name and then by id, the texts of its pages that it did not mark itself. */
+    private final Map<String, Map<String, String>> unpacked = new HashMap<>();
+
+    TextCutter(Stowage stowage) {
+        this.stowage = stowage;
     }
-
-    private record Page(String id, String text) {}
-
-    /** By the manifest's name, in the order of its text. */
-    private final Map<String, List<Page>> earlier = new HashMap<>();
 
     /** Takes on those of another publisher's pages that are part of this text. */
     void adopt(String name, String text, List<TextPage> pages) {
-        earlier.put(
+        stowage.onCut(
                 name,
                 pages.stream()
-                        .flatMap(page -> page.findIn(text).map(found -> new Page(page.id(), found)).stream())
+                        .flatMap(page -> page.findIn(text).map(found -> StowedText.of(page.id(), found)).stream())
                         .toList());
     }
 
     /**
-     * The text, with marks in place of its pages.
+     * The text, with marks in place of its pages. A playlist may have its first ones marked already.
      *
      * @param manifests how many the title has
+     * @param listener hears of each page that the result marks
      */
-    String cut(String name, String text, int manifests, Listener listener) {
+    String cut(String name, String text, int manifests, Consumer<StowedText> listener) {
         int pageChars = Math.min(PAGE_CHARS, ALL_CHARS / manifests);
-        List<Page> known = earlier.getOrDefault(name, List.of());
-        if (known.isEmpty() && text.length() < pageChars) {
+        List<StowedText> earlier = stowage.pagesOf(name);
+        if (earlier.isEmpty() && text.length() < pageChars) {
             return text;
         }
-        Pass pass = new Pass(text, pageChars, known);
+        Set<String> marks = Stowage.marksIn(text);
+        Map<String, String> texts = unpacked.getOrDefault(name, Map.of());
+        Pass pass = new Pass(
+                text,
+                pageChars,
+                earlier.stream()
+                        .filter(page -> !marks.contains(page.id()))
+                        .map(page -> new Page(page, Objects.requireNonNullElseGet(texts.get(page.id()), page::text)))
+                        .toList());
         (TitleIndex.isMpd(text) ? stretchesOfMpd(text) : stretchesOfPlaylist(text)).forEach(pass::cut);
-        earlier.put(name, pass.pages);
-        pass.pages.forEach(page -> listener.onPage(page.id, page.text));
+        List<StowedText> all = Stream.concat(
+                        earlier.stream().filter(page -> marks.contains(page.id())),
+                        pass.pages.stream().map(Page::stowed))
+                .toList();
+        stowage.onCut(name, all);
+        unpacked.put(name, pass.pages.stream().collect(Collectors.toMap(page -> page.stowed.id(), Page::text, (one, _) -> one)));
+        all.forEach(listener);
         return pass.head.append(text, pass.done, text.length()).toString();
     }
 
     /** Each stretch that may go into pages, as the places at which it may be cut. */
     private static List<int[]> stretchesOfPlaylist(String text) {
         IntStream.Builder ends = IntStream.builder();
-        for (int at = 0, end; (end = text.indexOf('\n', at) + 1) > 0; at = end) {
+        int marked = Stowage.afterLastMark(text);
+        if (marked > 0) {
+            ends.add(marked);
+        }
+        for (int at = marked, end; (end = text.indexOf('\n', at) + 1) > 0; at = end) {
             if (text.charAt(at) != '#' && !Character.isWhitespace(text.charAt(at))) {
                 ends.add(end);
             }
@@ -151,14 +177,14 @@ final class TextCutter {
             for (int start = from, end = from; end <= to; end++) {
                 if (places[end] - places[start] >= pageChars) {
                     String cut = text.substring(places[start], places[end]);
-                    mark(new Page(Pages.idOf(TextPage.toFields(cut)), cut), places[start]);
+                    mark(new Page(StowedText.of(Pages.idOf(TextPage.toFields(cut)), cut), cut), places[start]);
                     start = end;
                 }
             }
         }
 
         private void mark(Page page, int at) {
-            head.append(text, done, at).append(TextPage.mark(page.id, TitleIndex.isMpd(text)));
+            head.append(text, done, at).append(TextPage.mark(page.stowed.id(), TitleIndex.isMpd(text)));
             done = at + page.text.length();
             pages.add(page);
         }

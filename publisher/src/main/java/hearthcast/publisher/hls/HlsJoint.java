@@ -90,7 +90,7 @@ public final class HlsJoint {
             int cut = Math.min(within(pair.after, cutMs), pair.after.size() - 1);
             texts.put(
                     pair.later.path(),
-                    new LiveWindow(title).joined(renamed(pair, kept(pair, cutMs)), pair.later, cut, most, breaks));
+                    new LiveWindow(title, pair.later.path()).joined(renamed(pair, kept(pair, cutMs)), pair.later, cut, most, breaks));
         }
         return texts;
     }

@@ -69,6 +69,18 @@ final class LiveNumbers {
         return shift == 0 ? read : from(first, read);
     }
 
+    /** Whether the last playlist needed no other number. */
+    boolean isAsStated() {
+        return shift == 0;
+    }
+
+    /** A playlist has the same head as the last, and is not checked. Should it slide later, that is where it will begin. */
+    void onAbridged() {
+        if (!numbered.isEmpty()) {
+            numbered.tailMap(statedBefore + Abridger.STEP).clear();
+        }
+    }
+
     /** By their places, of those that have a file. */
     private static NavigableMap<Integer, Name> names(List<Segment> listed) {
         NavigableMap<Integer, Name> names = new TreeMap<>();

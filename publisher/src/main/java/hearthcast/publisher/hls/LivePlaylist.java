@@ -1,5 +1,8 @@
 package hearthcast.publisher.hls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hearthcast.BadInput;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.origin.source.HttpSource.Stat;
@@ -74,6 +77,9 @@ final class LivePlaylist {
      */
     private record Hole(long from, long until, long listedAs) {}
 
+    /** What an abridged listing was made of, and how many segments it lacks. */
+    private record Unabridged(Content content, Map<String, String> imports, int skipped) {}
+
     /** For so many segments, a fetched playlist that has gone back over the same bytes is taken for a mirror that lags. */
     private static final int MOST_LAG = 4;
 
@@ -109,6 +115,7 @@ final class LivePlaylist {
     private final HlsParts parts;
     private final LiveTitle.Trouble trouble;
     private final LiveNumbers numbers = new LiveNumbers();
+    private final Abridger abridger = new Abridger();
 
     private volatile Reference entrance;
     private volatile boolean isHurried;
@@ -122,8 +129,12 @@ final class LivePlaylist {
     private boolean cameWithEnd;
 
     private volatile @Nullable Playlist latest;
+    /** Null unless that is abridged. */
+    private volatile @Nullable Unabridged unabridged;
+
     private List<Segment> listed = List.of();
     private long first;
+    private long unabridgedFirst;
     private int segmentMs;
     private boolean ended;
     private boolean isDated;
@@ -170,7 +181,7 @@ final class LivePlaylist {
         this.title = title;
         this.file = file;
         this.track = new LiveTrack(title, file.file().path(), isBeside);
-        this.window = new LiveWindow(title);
+        this.window = new LiveWindow(title, file.file().path());
         this.history = new LiveHistory(title, track, window);
         this.past = new LivePast(track::tryRead);
         this.time = new EncoderTime(title.calendar);
@@ -212,7 +223,13 @@ final class LivePlaylist {
 
     /** All that the encoder last listed. */
     Stream<Reference> files() {
+        Unabridged all = unabridged;
         Playlist source = latest;
+        try {
+            source = all == null ? source : withoutLinks(PlaylistReader.readRunning(title.source, file.file(), all.content, all.imports));
+        } catch (BadInput _) {
+            // Its newest are all that can be had.
+        }
         return source == null ? Stream.empty() : source.references();
     }
 
@@ -230,13 +247,13 @@ final class LivePlaylist {
             title.notes.compute(TitleIndex.ENDING_NOTE + path(), (_, _) -> cameWithEnd && !over ? "" : null);
             title.notes.compute(
                     TitleIndex.PROMISE_NOTE + path(), (_, _) -> !over && window.showsPromises() ? "" : null);
-            return window.render(path(), over, paceMs);
+            return window.render(over, paceMs);
         }
     }
 
     /** Starts from the text that another publisher gave players. */
     void adopt(String published, Adoption from) {
-        window.adopt(path(), published, from).forEach(past::add);
+        window.adopt(published, from).forEach(past::add);
         int restarts = Integer.parseInt(from.index().notes().getOrDefault(RESTARTS_NOTE + path(), "0"));
         title.seams.adopt(path(), restarts, window.discontinuities());
         leap = past.next() < 0 ? null : from.leap();
@@ -269,13 +286,19 @@ final class LivePlaylist {
         if (track.isDenied()) {
             file.onDenied();
         }
-        Playlist read =
-                file.poll(nowMs, content -> numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports))));
+        Playlist read = file.poll(nowMs, content -> read(content, imports, mayAbridge()));
         // Tokens change the text of a playlist that says nothing new.
         boolean changed = read != null && (!file.isFetched() || !outline(read).equals(outline(latest)));
         changed |= track.mendGrown(read != null && (read.isEnded() || until(read) > next));
         if (read != null) {
             onListing(withoutLinks(read), nowMs);
+            Unabridged all = unabridged;
+            Playlist whole = all != null && course == Course.RESTARTED
+                    ? trouble.attempt(() -> read(all.content, imports, false))
+                    : null;
+            if (whole != null) {
+                onListing(withoutLinks(whole), nowMs);
+            }
         }
         if (file.problem() == null) {
             time.onLooked();
@@ -293,6 +316,29 @@ final class LivePlaylist {
         }
         standing = standing(nowMs);
         return changed;
+    }
+
+    private boolean mayAbridge() {
+        return numbers.isAsStated() && (title.isLookout || (!adopted && !history.owes() && window.maySeal()));
+    }
+
+    private Playlist read(Content content, Map<String, String> imports, boolean mayAbridge) {
+        Abridger.Abridged rest = abridger.abridge(content.bytes(), !mayAbridge ? -1 : title.isLookout ? newestListed : next);
+        if (rest == null) {
+            Playlist whole = numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports)));
+            unabridged = null;
+            return whole;
+        }
+        Playlist recent = HlsPackage.asMedia(
+                file.file(), parse(new Content(rest.text().getBytes(UTF_8), content.stat(), content.url()), imports));
+        numbers.onAbridged();
+        unabridged = new Unabridged(content, imports, rest.skipped());
+        return recent;
+    }
+
+    private int abridged() {
+        Unabridged all = unabridged;
+        return all == null ? 0 : all.skipped;
     }
 
     private Playlist parse(Content content, Map<String, String> imports) {
@@ -323,20 +369,21 @@ final class LivePlaylist {
     }
 
     private void onListing(Playlist read, long nowMs) {
-        long firstBefore = first;
+        long firstBefore = unabridgedFirst;
         long edgeBefore = edge;
         latest = read;
         listed = read.segments();
         listedMs = nowMs;
         shown = false;
         first = read.number("EXT-X-MEDIA-SEQUENCE");
+        unabridgedFirst = first - abridged();
         segmentMs = (int) Math.min(
                 listed.stream().mapToInt(Segment::durationMs).max().orElse(0), (long) LONGEST_FACTOR * usualMs(listed));
         ended = read.isEnded();
         isDated = read.has("EXT-X-PROGRAM-DATE-TIME");
         moved |= file.hasMoved();
         paused |= file.isStalled(nowMs);
-        course = judge(file.isFetched() && course == Course.CONTINUES && first >= firstBefore, nowMs);
+        course = judge(file.isFetched() && course == Course.CONTINUES && unabridgedFirst >= firstBefore, nowMs);
         if ((course == Course.RESTARTED || first == next) && isOldCopy(nowMs)) {
             course = Course.OLD;
         }
@@ -459,7 +506,7 @@ final class LivePlaylist {
             track.leaveRoom((int) (from - oldest));
         }
         if (restarted && leap == null) {
-            window.closeRun(path(), title.parts.remnant(track.track(), adopted));
+            window.closeRun(title.parts.remnant(track.track(), adopted));
         }
         List<Taken> taken = track.take(ready, restarted, null);
         if (adopted && !restarted && !history.owes()) {
@@ -477,7 +524,7 @@ final class LivePlaylist {
             LiveSeams.Seam seam;
             synchronized (window) {
                 seam = window.update(
-                        source, tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));
+                        source, abridged(), tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));
                 window.onTaken(from);
                 cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
                 edgeNote = taken.isEmpty()

@@ -3,6 +3,7 @@ package hearthcast.publisher.hls;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.Skipped;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.Uris;
 import hearthcast.common.io.Crc;
@@ -17,6 +18,7 @@ import hearthcast.publisher.live.LiveSeams;
 import hearthcast.publisher.live.LiveSeams.Seam;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack.Taken;
+import hearthcast.publisher.live.Stowage;
 import hearthcast.publisher.parts.Remnant;
 import hearthcast.publisher.read.Locator;
 import hearthcast.publisher.read.Playlist;
@@ -31,9 +33,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +56,9 @@ import org.jspecify.annotations.Nullable;
  * out as the new one comes in, a discontinuity divides them, and the numbering carries on. A standby that takes over
  * splices in the same way onto the window that players have. The segments of the present run keep the tags that the encoder
  * gives them now, since it may date only the first, or keep its cues at the head.
+ *
+ * <p>An event's older segments are <em>sealed</em>: only their text is kept, and of that only the marks of its pages. If the window
+ * has to slide after all, they are read from that again.
  *
  * <p>One thread at a time changes it, and any may read it.
  */
@@ -113,7 +116,7 @@ final class LiveWindow {
      * @param lines its other tags, then its URI
      * @param date when it starts, if this publisher has to say so
      */
-    private record Entry(
+    record Entry(
             long sequence,
             long sourceSequence,
             long discontinuities,
@@ -144,6 +147,10 @@ final class LiveWindow {
                     date);
         }
 
+        Stream<Placed> files() {
+            return Stream.of(state, mapKeys, List.of(uri)).flatMap(List::stream).flatMap(one -> Stream.ofNullable(one.placed));
+        }
+
         Entry asSeam() {
             return new Entry(
                     sequence, sourceSequence, discontinuities, true, state, mapKeys, lines, uri, segment, date);
@@ -169,6 +176,21 @@ final class LiveWindow {
     }
 
     private final LiveTitle title;
+
+    private final String path;
+
+    /** What comes before {@link #carried}, in the whole text and in the {@link Sequel}. */
+    private Splice sealed = new Splice();
+
+    private Splice sealedSequel = new Splice();
+    private Skipped sealedDates = new Skipped();
+    private long sealedMs;
+
+    /** The encoder's number of the first segment in this run's last playlist, before that was abridged. */
+    private long listedFrom = -1;
+
+    private boolean hasSlid;
+    private boolean keepsCarried;
 
     private List<Entry> carried = List.of();
     private List<Entry> run = List.of();
@@ -216,7 +238,8 @@ final class LiveWindow {
     /** Where the newest segment ends, if a publisher has dated it. */
     private @Nullable Instant nextDate;
 
-    LiveWindow(LiveTitle title) {
+    LiveWindow(LiveTitle title, String path) {
+        this.path = path;
         this.title = title;
         this.tags = new LiveTags(title);
     }
@@ -316,6 +339,7 @@ final class LiveWindow {
     /**
      * Takes in the encoder's latest playlist.
      *
+     * @param abridged how many segments an {@link Abridger} has left out of it
      * @param taken its segments that are new
      * @param until the number of the first segment that has not been taken
      * @param added what the title's other playlists add to the encoder's count of discontinuities, if a new run is to follow them
@@ -323,6 +347,7 @@ final class LiveWindow {
      */
     synchronized Seam update(
             Playlist source,
+            int abridged,
             LiveTags.Placing placedTags,
             List<Taken> taken,
             boolean restarted,
@@ -330,7 +355,16 @@ final class LiveWindow {
             @Nullable Long added,
             LiveSeams.Owed owed) {
         long first = source.number("EXT-X-MEDIA-SEQUENCE");
+        PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
+        boolean isEvent = type != null && Set.of("EVENT", "VOD").contains(type.value());
         settle();
+        hasSlid = !restarted && (hasSlid || (listedFrom >= 0 && first - abridged != listedFrom));
+        listedFrom = first - abridged;
+        if (hasSlid || (restarted && !isEvent)) {
+            unseal();
+        } else if (abridged > 0 && !restarted && first > runStart) {
+            sealBefore(first);
+        }
         List<Entry> older = new ArrayList<>(carried);
         int runLength = run.size();
         if (restarted) {
@@ -347,17 +381,20 @@ final class LiveWindow {
         Entry last = !run.isEmpty() ? run.getLast() : older.isEmpty() ? null : older.getLast();
         Reading reading = new Reading(source, placedTags, fresh, last, restarted, added);
         reading.owed = owed;
+        reading.isAbridged = abridged > 0;
         taken.forEach(one -> reading.timestamps.put(one.number, one.timestampMs));
         upTo(source, until - first).forEach(reading::add);
         if (reading.entries.isEmpty() && last != null) {
             return Seam.NONE;
         }
 
+        if (reading.jumps) {
+            older.addAll(0, takeSealed());
+        }
         older.addAll(reading.fillers);
         length += reading.fillers.size();
-        PlaylistLine type = source.find("EXT-X-PLAYLIST-TYPE");
-        boolean keepsAll = mayBeEvent(first, restarted, older, reading.entries)
-                || (type != null && Set.of("EVENT", "VOD").contains(type.value()));
+        boolean keepsAll = mayBeEvent(listedFrom, restarted, older, reading.entries) || isEvent;
+        keepsCarried = keepsAll;
         // As many stay as the encoder still lists before this run, or as fill the window that players had.
         long wanted = Math.max(runStart - first, (long) length - reading.entries.size());
         int room = keepsAll ? older.size() : Math.clamp(wanted, 0, older.size());
@@ -388,8 +425,67 @@ final class LiveWindow {
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
-
+        if (maySeal() && carried.size() >= Abridger.KEPT + Abridger.STEP) {
+            sealBefore(Long.MIN_VALUE);
+        }
         return reading.seam;
+    }
+
+    /** Whether nothing that it has is to change or to slide out, as far as can be told. */
+    synchronized boolean maySeal() {
+        return !hasSlid
+                && !run.isEmpty()
+                && (carried.isEmpty() || keepsCarried)
+                && !showsPromises()
+                && !hasUnshown()
+                && !sequel.isWaiting();
+    }
+
+    /** Seals what it carries, and this run up to the encoder's segment of this number. */
+    private void sealBefore(long number) {
+        List<Entry> older = Stream.concat(carried.stream(), run.stream().takeWhile(entry -> entry.sourceSequence < number))
+                .toList();
+        for (Entry entry : older) {
+            if (sequel.landing() > (sealed.isEmpty() ? entry.sequence : sealed.firstSequence())
+                    && entry.sequence >= sequel.landing()) {
+                sealedSequel.add(sealedSequel.isEmpty() ? dated(entry, sealedDates).asSeam() : entry);
+            }
+            sealed.add(entry);
+            sealedDates.add(entry.lines, entry.segment.durationMs());
+            sealedMs += entry.segment.durationMs();
+            entry.files().forEach(placed -> title.files.seal(placed, true));
+        }
+        run = List.copyOf(run.subList(older.size() - carried.size(), run.size()));
+        runStart = Math.max(runStart, number);
+        carried = List.of();
+        spliced = true;
+    }
+
+    private void unseal() {
+        if (!sealed.isEmpty()) {
+            carried = Stream.concat(takeSealed().stream(), carried.stream()).toList();
+            length = Math.max(length, carried.size() + run.size());
+        }
+    }
+
+    private List<Entry> takeSealed() {
+        if (sealed.isEmpty()) {
+            return List.of();
+        }
+        title.files.unstow(_ -> true);
+        String text = Stowage.expand(sealed.text(header(), targetDurationS, List.of()), title.stowage.pagesOf(path));
+        List<Entry> entries = new LiveWindow(title, path)
+                .readPublished(PublishedNames.read(path, text), file -> title.files.find(file.path(), file.offset()))
+                .entries;
+        for (Placed placed : entries.stream().flatMap(Entry::files).toList()) {
+            title.files.list(placed, sealedMs);
+            title.files.seal(placed, false);
+        }
+        sealed = new Splice();
+        sealedSequel = new Splice();
+        sealedDates = new Skipped();
+        sealedMs = 0;
+        return entries;
     }
 
     /**
@@ -400,7 +496,7 @@ final class LiveWindow {
         firstAtTakeover = hasTaken ? firstAtTakeover : first;
         isTakenOver &= first == firstAtTakeover && !(hasTaken && restarted);
         return isTakenOver
-                && Stream.concat(older.stream(), newer.stream())
+                && sealedMs + Stream.concat(older.stream(), newer.stream())
                                 .mapToLong(entry -> entry.segment.durationMs())
                                 .sum()
                         >= LiveBacklog.MOST_AT_START_MS;
@@ -431,7 +527,7 @@ final class LiveWindow {
     }
 
     /** The next update begins another run. It follows what players may have had of this one's unfinished segment. */
-    void closeRun(String path, @Nullable Remnant remnant) {
+    void closeRun(@Nullable Remnant remnant) {
         List<Entry> newest = run.isEmpty() ? carried : run;
         Entry gap = remnant == null || newest.isEmpty()
                 ? null
@@ -488,7 +584,7 @@ final class LiveWindow {
     /** When the newest segment starts, if the encoder dates this run. */
     @Nullable
     Instant newestDate() {
-        Skipped all = new Skipped();
+        Skipped all = carried.isEmpty() && !run.isEmpty() && !run.getFirst().discontinuous ? sealedDates.copy() : new Skipped();
         for (int i = 0; i < run.size(); i++) {
             all.add(run.get(i).lines, i + 1 < run.size() ? run.get(i).segment.durationMs() : 0);
         }
@@ -497,15 +593,22 @@ final class LiveWindow {
 
     /** The first that is left is dated, if only those before it were. */
     private static List<Entry> without(List<Entry> entries, int gone) {
-        Skipped skipped = new Skipped();
+        return without(entries, gone, new Skipped());
+    }
+
+    private static List<Entry> without(List<Entry> entries, int gone, Skipped skipped) {
         entries.subList(0, gone).forEach(one -> skipped.add(one.lines, one.segment.durationMs()));
         List<Entry> left = new ArrayList<>(entries.subList(gone, entries.size()));
         if (!left.isEmpty()) {
-            List<PlaylistLine> lines = new ArrayList<>(left.getFirst().lines);
-            skipped.date(lines);
-            left.set(0, left.getFirst().withLines(lines));
+            left.set(0, dated(left.getFirst(), skipped));
         }
         return left;
+    }
+
+    private static Entry dated(Entry entry, Skipped before) {
+        List<PlaylistLine> lines = new ArrayList<>(entry.lines);
+        before.date(lines);
+        return entry.withLines(lines);
     }
 
     /**
@@ -529,7 +632,7 @@ final class LiveWindow {
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(earlier.number("EXT-X-TARGETDURATION"), later.number("EXT-X-TARGETDURATION"));
-        return text(splice(all)) + (later.isEnded() ? "#EXT-X-ENDLIST\n" : "");
+        return text(new Splice(), all) + (later.isEnded() ? "#EXT-X-ENDLIST\n" : "");
     }
 
     private Reading readPublished(Playlist published, Function<Reference, @Nullable Placed> places) {
@@ -553,7 +656,7 @@ final class LiveWindow {
     }
 
     /** Starts from the text that another publisher gave players, whose files have been adopted, and returns its segments. */
-    List<LivePast.Had> adopt(String path, String text, Adoption from) {
+    List<LivePast.Had> adopt(String text, Adoption from) {
         Leap ahead = from.leap();
         Playlist published = PublishedNames.read(path, text);
         Reading reading = readPublished(published, file -> title.files.find(file.path(), file.offset()));
@@ -591,32 +694,37 @@ final class LiveWindow {
      *
      * @param segmentMs for the target duration of a playlist that the encoder has not written yet
      */
-    synchronized String render(String path, boolean ended, int segmentMs) {
+    synchronized String render(boolean ended, int segmentMs) {
         if (ended && showsPromises()) {
             promises = Promises.NONE;
             settle();
             spliced = true;
         }
         List<Entry> entries = Stream.concat(carried.stream(), run.stream()).toList();
-        List<Listed> listed = spliced ? splice(entries) : asWritten;
         IntSummaryStatistics durations =
                 entries.stream().mapToInt(entry -> entry.segment.durationMs()).summaryStatistics();
-        for (Listed one : listed) {
-            if (one.placed != null) {
-                title.files.list(one.placed, durations.getSum() + Math.max(0, durations.getMax()));
-            }
-        }
+        (spliced ? entries.stream().flatMap(Entry::files) : asWritten.stream().flatMap(one -> Stream.ofNullable(one.placed)))
+                .forEach(placed -> title.files.list(placed, sealedMs + durations.getSum() + Math.max(0, durations.getMax())));
         String end = ended ? "#EXT-X-ENDLIST\n" : "";
+        sealed.edit(text -> title.stowage.abridge(path, text));
+        sealedSequel.edit(text -> title.stowage.abridge(TitleIndex.SEQUEL_NOTE + path, text));
         if (!entries.isEmpty()) {
-            sequel.note(title.notes, path, entries.getFirst().sequence, end, from -> {
-                List<Entry> rest = without(entries, (int) (from - entries.getFirst().sequence));
+            long first = sealed.isEmpty() ? entries.getFirst().sequence : sealed.firstSequence();
+            sequel.note(title.notes, path, first, end, from -> {
+                if (!sealedSequel.isEmpty()) {
+                    return text(sealedSequel, entries);
+                }
+                List<Entry> rest = without(entries, (int) (from - entries.getFirst().sequence), sealedDates.copy());
                 rest.set(0, rest.getFirst().asSeam());
-                return text(splice(rest));
+                return text(new Splice(), rest);
             });
         }
-        return (listed.isEmpty()
+        if (spliced) {
+            return text(sealed, entries) + end;
+        }
+        return (asWritten.isEmpty()
                         ? "#EXTM3U\n#EXT-X-TARGETDURATION:%d\n".formatted(Math.ceilDiv(segmentMs, 1000))
-                        : text(listed))
+                        : text(asWritten))
                 + end;
     }
 
@@ -670,73 +778,17 @@ final class LiveWindow {
         return at >= 0 && at < run.size() ? run.get((int) at) : null;
     }
 
-    private List<Listed> splice(List<Entry> entries) {
-        Entry first = entries.getFirst();
-        List<Listed> out = new ArrayList<>(List.of(made("#EXTM3U")));
-        asWritten.stream().filter(one -> one.line.isHeader()).forEach(out::add);
-        out.add(made("#EXT-X-TARGETDURATION:" + targetDurationS));
-        out.add(made("#EXT-X-MEDIA-SEQUENCE:" + first.sequence));
-        out.add(made("#EXT-X-DISCONTINUITY-SEQUENCE:" + (first.discontinuities - (first.discontinuous ? 1 : 0))));
-        List<Listed> state = List.of();
-        Set<String> cues = new HashSet<>();
-        for (Entry entry : entries) {
-            if (entry.discontinuous) {
-                out.add(made("#" + DISCONTINUITY));
-            }
-            List<Listed> next =
-                    entry.state.stream().map(one -> withIv(one, entry)).toList();
-            changeState(state, next, entry.mapKeys, out);
-            state = next;
-            entry.lines.stream()
-                    .filter(line -> !line.tag().equals(CUE) || cues.add(line.text()))
-                    .forEach(line -> out.add(new Listed(line, null)));
-            out.add(entry.uri);
-        }
-        trailer.forEach(line -> out.add(new Listed(line, null)));
-        return out;
+    private String text(Splice start, List<Entry> entries) {
+        Splice all = start.copy();
+        entries.forEach(all::add);
+        return all.text(header(), targetDurationS, trailer);
     }
 
-    /** A key without an IV uses the sequence number, which has to stay the one that the encoder used. */
-    private static Listed withIv(Listed one, Entry entry) {
-        if (entry.sequence == entry.sourceSequence || !one.line.impliesIv()) {
-            return one;
-        }
-        return new Listed(one.line.withIv(entry.sourceSequence), one.placed);
+    private List<PlaylistLine> header() {
+        return asWritten.stream().map(Listed::line).filter(PlaylistLine::isHeader).toList();
     }
 
-    /** Writes the tags that take a player from one set of keys and map to the next. A map is encrypted by the keys before it. */
-    private static void changeState(List<Listed> from, List<Listed> to, List<Listed> mapKeys, List<Listed> out) {
-        List<Listed> keys = keysOf(from);
-        for (Listed map : lacking(to, from)) {
-            if (map.line.tag().equals(MAP)) {
-                changeKeys(keys, mapKeys, out);
-                keys = mapKeys;
-                out.add(map);
-            }
-        }
-        changeKeys(keys, keysOf(to), out);
-    }
-
-    /** A key replaces only that of its own format. */
-    private static void changeKeys(List<Listed> from, List<Listed> to, List<Listed> out) {
-        List<String> roles = to.stream().map(one -> Playlist.role(one.line)).toList();
-        boolean clears = from.stream().anyMatch(one -> !roles.contains(Playlist.role(one.line)));
-        if (clears) {
-            out.add(made("#" + KEY + ":METHOD=NONE"));
-        }
-        out.addAll(clears ? to : lacking(to, from));
-    }
-
-    private static List<Listed> lacking(List<Listed> wanted, List<Listed> had) {
-        List<String> texts = had.stream().map(one -> one.line.text()).toList();
-        return wanted.stream().filter(one -> !texts.contains(one.line.text())).toList();
-    }
-
-    private static List<Listed> keysOf(Collection<Listed> state) {
-        return state.stream().filter(one -> one.line.tag().equals(KEY)).toList();
-    }
-
-    private static Listed made(String text) {
+    static Listed made(String text) {
         return new Listed(new PlaylistLine(0, text), null);
     }
 
@@ -771,6 +823,7 @@ final class LiveWindow {
         private @Nullable Entry before;
         private long sourceDiscontinuities;
         private boolean hasSkipped;
+        private boolean isAbridged;
 
         /** Whether the run starts afresh, after a lost window or as the other playlists number it, and not spliced onto the last. */
         private boolean jumps;
@@ -818,7 +871,7 @@ final class LiveWindow {
             } else if (tag.equals(KEY) && "NONE".equals(item.line().attribute("METHOD"))) {
                 state.keySet().removeIf(name -> !name.equals(MAP));
             } else if (tag.equals(KEY) || tag.equals(MAP)) {
-                mapKeys = tag.equals(MAP) ? keysOf(state.values()) : mapKeys;
+                mapKeys = tag.equals(MAP) ? Splice.keysOf(state.values()) : mapKeys;
                 String name = Playlist.role(item.line());
                 state.remove(name);
                 state.put(name, listed);
@@ -844,7 +897,7 @@ final class LiveWindow {
                 }
                 skipped.date(lines);
                 boolean showsDate =
-                        entries.size() < ALL_DATED || entry.discontinuous || entry.sequence % DATED_EVERY == 0;
+                        (sealed.isEmpty() && entries.size() < ALL_DATED) || entry.discontinuous || entry.sequence % DATED_EVERY == 0;
                 if (entry.date != null && !isDated && showsDate) {
                     Listed date = made("#" + DATE + ":" + WRITTEN.format(entry.date));
                     lines.addFirst(date.line);
@@ -852,6 +905,12 @@ final class LiveWindow {
                 }
                 lines.addAll(0, cues);
                 lines.replaceAll(line -> withOffset(line, item.reference()));
+                if (isAbridged && entries.isEmpty() && !entry.lines.isEmpty()) {
+                    // Its tags are those of all that was left out, of which only a cue can be news.
+                    lines.removeIf(line -> !line.tag().equals(CUE));
+                    lines.removeAll(entry.lines);
+                    lines.addAll(entry.lines);
+                }
                 entries.add(entry.withLines(lines));
                 all.add(entry.uri);
                 skipped = new Skipped();

@@ -34,6 +34,15 @@ final class Sequel {
         }
     }
 
+    boolean isWaiting() {
+        return waiting != null;
+    }
+
+    /** The number with which it begins, or one below all. */
+    long landing() {
+        return landing;
+    }
+
     /** This publisher has taken the segment of this number. */
     void onTaken(long sequence) {
         if (waiting != null) {

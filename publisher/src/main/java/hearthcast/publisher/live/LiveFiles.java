@@ -8,6 +8,7 @@ import hearthcast.client.index.TrackLayout;
 import hearthcast.common.io.Sha256;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.live.Stowage.StowedFiles;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.PublishedNames;
 import hearthcast.publisher.read.Reference;
@@ -29,8 +30,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +92,7 @@ public final class LiveFiles {
         private long keepMs = LEAST_RETENTION_MS;
         private long listedIn = -1;
         private boolean isInTop;
+        private boolean isSealed;
         private long expiresMs = LISTED;
 
         /** 0 for a name's first content. */
@@ -178,6 +183,12 @@ public final class LiveFiles {
 
     private final Map<String, Integer> newestVersions = new HashMap<>();
     private final SpentNames spent = new SpentNames();
+
+    /** Replaced, and never changed. */
+    private List<StowedFiles> stowed = List.of();
+
+    /** By name, of the files that have only some ranges there, where those end. */
+    private final Map<String, Long> stowedUntil = new HashMap<>();
 
     /** What another publisher stored, and did not live to list. */
     private final List<Placed> orphans = new ArrayList<>();
@@ -288,7 +299,7 @@ public final class LiveFiles {
     }
 
     public synchronized boolean has(String path) {
-        return newestVersions.containsKey(path);
+        return newestVersions.containsKey(path) || stowed.stream().anyMatch(page -> page.names().mayInclude(path));
     }
 
     /** Whether a further content under this name would get a version. */
@@ -310,6 +321,9 @@ public final class LiveFiles {
      */
     public synchronized boolean setLost(Set<Long> keys, int listedBy) {
         Set<Long> before = Set.copyOf(lost);
+        unstow(page -> !keys.isEmpty()
+                && page.spans().stream()
+                        .anyMatch(span -> LongStream.rangeClosed(span.first(), span.last()).anyMatch(keys::contains)));
         edition = listedBy;
         lost.clear();
         lostFiles.clear();
@@ -620,6 +634,55 @@ public final class LiveFiles {
         placed.keepMs = Math.max(placed.keepMs, retentionMs(playlistMs));
     }
 
+    /** Whether the bytes stay listed without {@link #list}. */
+    public synchronized void seal(Placed placed, boolean isSealed) {
+        placed.isSealed = isSealed;
+    }
+
+    /** Keeps these files only as their page, if they are all sealed media. They are then no longer among the {@link #retained}. */
+    public synchronized void stow(Map<String, List<Piece>> files, Supplier<StowedFiles> paging) {
+        if (!files.entrySet().stream().allMatch(file -> file.getValue().stream().allMatch(piece -> mayStow(file.getKey(), piece)))) {
+            return;
+        }
+        StowedFiles page = paging.get();
+        files.forEach((name, pieces) -> {
+            pieces.forEach(piece -> Objects.requireNonNull(named.get(name)).remove(piece.offset()));
+            spent.add(pathOf(name), versionOf(name));
+            if (!Objects.requireNonNull(named.get(name)).isEmpty()) {
+                stowedUntil.merge(name, pieces.getLast().end(), Math::max);
+            }
+        });
+        stowed = Stream.concat(stowed.stream(), Stream.of(page)).toList();
+    }
+
+    private boolean mayStow(String name, Piece piece) {
+        Placed placed = find(name, piece.offset());
+        return placed != null
+                && placed.isSealed
+                && piece.track() >= TrackLayout.FIRST_MEDIA_TRACK
+                && piece.track() != TrackLayout.KEY_TRACK
+                && placed.pieces.equals(List.of(piece.shifted(-piece.offset())))
+                && !isLost(piece);
+    }
+
+    /** Their files can be found again, and are still sealed. */
+    public synchronized void unstow(Predicate<StowedFiles> isNeeded) {
+        Map<Boolean, List<StowedFiles>> byNeed = stowed.stream().collect(Collectors.partitioningBy(isNeeded));
+        stowed = List.copyOf(Objects.requireNonNull(byNeed.get(false)));
+        for (StowedFiles page : Objects.requireNonNull(byNeed.get(true))) {
+            page.files().forEach((name, pieces) -> {
+                newestVersions.merge(pathOf(name), versionOf(name), Math::max);
+                for (Piece piece : pieces) {
+                    Placed placed = new Placed();
+                    placed.pieces.add(piece.shifted(-piece.offset()));
+                    placed.version = versionOf(name);
+                    placed.isSealed = true;
+                    named.computeIfAbsent(name, _ -> new TreeMap<>()).put(piece.offset(), placed);
+                }
+            });
+        }
+    }
+
     /** The same for a key or side file of a top playlist, which names it without a version. */
     public synchronized void listInTop(Placed placed) {
         placed.isInTop = true;
@@ -642,6 +705,7 @@ public final class LiveFiles {
 
     /** Goes on in a new edition. What has been stored stays in {@code earlier}, and {@code unconfirmed} is to be sent again. */
     public synchronized void leave(int earlier, List<EditionPart> unconfirmed) {
+        unstow(_ -> true);
         unsent.addAll(0, unconfirmed);
         lost.clear();
         lostFiles.clear();
@@ -673,8 +737,11 @@ public final class LiveFiles {
         return !unsent.isEmpty();
     }
 
-    /** Forgets what has been out of the playlists for long enough, and returns the rest as the index names it. */
-    public synchronized Map<String, List<Piece>> retained(long nowMs) {
+    /** @param loose as the index names them */
+    public record Retained(Map<String, List<Piece>> loose, List<StowedFiles> stowed) {}
+
+    /** Forgets what has been out of the playlists for long enough, and returns the rest. */
+    public synchronized Retained retained(long nowMs) {
         Map<String, List<Piece>> retained = new HashMap<>();
         named.forEach((name, ofName) -> {
             if (ofName.values().removeIf(placed -> hasExpired(placed, nowMs))
@@ -693,11 +760,11 @@ public final class LiveFiles {
             }
         });
         snapshots++;
-        return retained;
+        return new Retained(retained, stowed);
     }
 
     private boolean hasExpired(Placed placed, long nowMs) {
-        if (placed.listedIn == snapshots) {
+        if (placed.listedIn == snapshots || placed.isSealed) {
             placed.expiresMs = LISTED;
         } else if (placed.expiresMs == LISTED) {
             placed.expiresMs = nowMs + placed.keepMs;
@@ -716,6 +783,7 @@ public final class LiveFiles {
             version +=
                     nearest.getKey() == reference.offset() && nearest.getValue().is(content) ? 0 : 1;
         }
+        version += reference.offset() < stowedUntil.getOrDefault(versioned(path, version), 0L) ? 1 : 0;
         extend(placed, content);
         placed.version = version;
         newestVersions.put(path, version);

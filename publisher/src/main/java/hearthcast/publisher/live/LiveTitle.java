@@ -50,6 +50,7 @@ public final class LiveTitle {
 
     public final PackageFiles source;
     public final LiveFiles files = new LiveFiles();
+    public final Stowage stowage = new Stowage();
     public final LiveTimestamps timestamps;
     public final LiveDates dates;
     public final LiveParts parts;
@@ -76,6 +77,9 @@ public final class LiveTitle {
     public volatile boolean needsDates;
 
     public volatile boolean hasFallback;
+
+    /** Whether it is only ever looked at. */
+    public volatile boolean isLookout;
 
     /** Whether an earlier programme may yet be put before it. Set before anything is read. */
     public volatile boolean needsRoom;
