@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,34 @@ class PrologueTest extends ChannelStage {
             }
         }
         assertThat(maps.stream().distinct()).containsExactly("init a", "init b", "init c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"top.m3u8,false", "top.m3u8,true", "top.mpd,false", "top.mpd,true"})
+    void soDoTheLastMomentsThatOnlyAnAbsentOriginHad(String manifest, boolean afterTheEnd) throws Exception {
+        entry = manifest;
+        publisher(false);
+        air(8);
+        Set<Long> copied = Set.copyOf(cluster.stored.keySet());
+        air(6);
+        running.clear();
+        cluster.isOutOfSight = key -> SegmentKey.title(key) == 0 && !copied.contains(key);
+        restartEncoder("b");
+        publisher(false);
+        air(20);
+        assertThat(moments()).contains(7, 14).doesNotContain(8, 13);
+        if (afterTheEnd) {
+            end();
+            assertThat(states).as("it does not stay for a doubt").containsEntry(running.getLast(), State.ENDED);
+            running.clear();
+            publisher(false);
+        }
+
+        cluster.isOutOfSight = null;
+        air(afterTheEnd ? 0 : 3);
+        pass(10_000);
+
+        assertThat(moments()).isEqualTo(upTo(made));
     }
 
     @Test

@@ -282,9 +282,9 @@ public final class LiveChannel {
         return isRecordingShort ? State.PUBLISHING : state;
     }
 
-    private void end(boolean lacksPrologue) {
+    private void end(@Nullable Prologue lacking) {
         state = State.ENDED;
-        isRecordingShort = lacksPrologue;
+        isRecordingShort = lacking != null && lacking.isWorthStayingFor(destination.fence());
     }
 
     private void step(long nowMs) throws IOException {
@@ -320,7 +320,7 @@ public final class LiveChannel {
         }
         try {
             if (!stream.poll(destination, nowMs, () -> mayEnd(nowMs))) {
-                end(stream.prologue() != null);
+                end(stream.prologue());
             }
             endCheck = stream.isEnding(nowMs) ? endCheck : null;
             doubtedMs = Long.MAX_VALUE;
@@ -463,7 +463,7 @@ public final class LiveChannel {
                 try {
                     if (start.replacesRecording()) {
                         if (!start.sendReplacement(nowMs)) {
-                            end(stream.prologue() != null);
+                            end(stream.prologue());
                         }
                         return;
                     }
@@ -503,7 +503,7 @@ public final class LiveChannel {
         tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
         if (stream.isEnding(nowMs)) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
-            end(start.leavesPrologue());
+            end(start.prologueLeft());
         }
     }
 
@@ -765,16 +765,16 @@ public final class LiveChannel {
             boolean isOver = index != null && sawItRun && !isEncoderRunning();
             endedId = watched.id();
             title = isOver ? watched : null;
-            unread = isAway ? new Prologue(watched.id(), true) : null;
+            unread = isAway ? new Prologue(watched.id(), Prologue.Kind.STOOD_BY_FOR) : null;
             state = State.STARTING;
             if (isOver) {
-                end(Prologue.of(index) != null);
+                end(Prologue.of(index));
             }
             onMoved(nowMs);
             return false;
         }
-        stream = newStream();
         leaps |= stored == null;
+        stream = newStream().awaiting(leaps ? Prologue.ifBehind(index, watched.id(), destination.fence()) : null);
         long ageMs = IndexAge.missedMs(index, destination.store().clocks(watched.id()), env.calendar());
         Leap leap = leaps
                 ? new Leap(env.calendar(), index, ageMs, stored == null && isPastLost(index, watched.id()))

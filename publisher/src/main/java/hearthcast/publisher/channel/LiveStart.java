@@ -127,9 +127,9 @@ final class LiveStart {
         return repeats;
     }
 
-    /** Whether the recording that it has repeated still lacks its prologue. */
-    boolean leavesPrologue() {
-        return recording != null && recording.prologue() != null;
+    /** What the recording that it has repeated still lacks. */
+    @Nullable Prologue prologueLeft() {
+        return recording == null ? null : recording.prologue();
     }
 
     boolean replacesRecording() {
@@ -283,7 +283,7 @@ final class LiveStart {
     private @Nullable Running read(Title title, Map<Integer, Long> newest, boolean isClaimed) throws IOException {
         TitleIndex head = LiveStream.readHead(destination, newest);
         if (head == null) {
-            unread = destination.store().isLost(title.id()) ? null : new Prologue(title.id(), false);
+            unread = destination.store().isLost(title.id()) ? null : new Prologue(title.id(), Prologue.Kind.UNREAD);
             return null;
         }
         if (head.hasEnded() || (isAbandoned(title, head) && !finishesEvent)) {
@@ -296,14 +296,14 @@ final class LiveStart {
             if (destination.fence().areKeepersInReach(title.id())) {
                 throw e;
             }
-            unread = new Prologue(title.id(), false);
+            unread = new Prologue(title.id(), Prologue.Kind.UNREAD);
             return null;
         }
     }
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
         long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
-        stream = streams.get();
+        stream = streams.get().awaiting(leaps ? Prologue.ifBehind(from.index, from.title.id(), destination.fence()) : null);
         Adoption adoption = new Adoption(
                 from.index,
                 missedMs,

@@ -162,7 +162,7 @@ public final class LiveStream {
         return new LiveSource(lookout);
     }
 
-    /** Call before it reads anything, if its programme is to begin without its channel's past. */
+    /** Call before it reads anything, if its programme is to go on without some of its channel's past. */
     LiveStream awaiting(@Nullable Prologue past) {
         prologue = past;
         live.needsRoom = past != null;
@@ -333,7 +333,7 @@ public final class LiveStream {
         offered = last;
         clocks = index.notes().getOrDefault(IndexAge.NOTE, "");
         lateMs = IndexAge.lateMs(index);
-        prologue = Prologue.of(index);
+        prologue = Prologue.of(index) != null ? Prologue.of(index) : prologue;
         pager.adopt(index);
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));

@@ -1,19 +1,29 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.client.index.TitleIndex;
+import hearthcast.publisher.upload.EditionFence;
 import hearthcast.publisher.upload.EditionStore;
 import java.io.IOException;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edition that a programme would have carried on, had its index been in reach. Every index of the programme says so until a {@link
+ * An edition of which origins that were away may have more than a programme got of it. Every index of the programme says so until a {@link
  * Reunion} has settled it, and origins keep the name's earlier editions meanwhile.
  *
- * @param isByStandby whether it is wanted however long it had stood still
  * @param beginning null until the programme has an index
  */
-record Prologue(int edition, boolean isByStandby, @Nullable Beginning beginning) {
+record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
+    /** The names are stored. */
+    enum Kind {
+        /** A plain start could read nothing of it. It is wanted unless it had ended or been abandoned. */
+        UNREAD,
+        /** The same for a standby, which wants it however long it had stood still. */
+        STOOD_BY_FOR,
+        /** The programme has an index of it, which need not be the last. */
+        READ_IN_PART
+    }
+
     /**
      * When the programme's first segment began: so long before its first index was written.
      *
@@ -25,8 +35,28 @@ record Prologue(int edition, boolean isByStandby, @Nullable Beginning beginning)
         }
     }
 
-    Prologue(int edition, boolean isByStandby) {
-        this(edition, isByStandby, null);
+    Prologue(int edition, Kind kind) {
+        this(edition, kind, null);
+    }
+
+    /** For a publisher that leaps from this index. Null if nothing worth having can be hidden. */
+    static @Nullable Prologue ifBehind(TitleIndex index, int edition, EditionFence fence) {
+        return LiveStream.hasLongPast(index, 2 * LiveChannel.RETURN_MS) && !isInReach(edition, fence)
+                ? new Prologue(edition, Kind.READ_IN_PART)
+                : null;
+    }
+
+    /** Most often a keeper that is away has nothing more, so a publisher does not stay for that after the end. */
+    boolean isWorthStayingFor(EditionFence fence) {
+        return kind != Kind.READ_IN_PART || isInReach(edition, fence);
+    }
+
+    private static boolean isInReach(int edition, EditionFence fence) {
+        try {
+            return fence.areKeepersInReach(edition);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static @Nullable Prologue of(@Nullable TitleIndex index) {
@@ -37,20 +67,20 @@ record Prologue(int edition, boolean isByStandby, @Nullable Beginning beginning)
         String[] fields = note.split(" ", 6);
         return new Prologue(
                 Integer.parseInt(fields[0]),
-                Boolean.parseBoolean(fields[1]),
+                Kind.valueOf(fields[1]),
                 new Beginning(
                         Integer.parseInt(fields[2]), Long.parseLong(fields[3]), Long.parseLong(fields[4]), fields[5]));
     }
 
     Prologue from(@Nullable Beginning first) {
-        return new Prologue(edition, isByStandby, first);
+        return new Prologue(edition, kind, first);
     }
 
     @Nullable
     String toNote() {
         return beginning == null
                 ? null
-                : edition + " " + isByStandby + " " + beginning.edition + " " + beginning.beforeMs + " "
+                : edition + " " + kind + " " + beginning.edition + " " + beginning.beforeMs + " "
                         + beginning.writtenMs + " " + beginning.clocks;
     }
 }

@@ -89,7 +89,7 @@ final class Reunion {
     Outcome poll(LiveTitle live, int edition, Pager.Paged present, long nowMs) throws IOException {
         Prologue awaited = Prologue.of(present.recent());
         // What its own encoder lists may be all that is needed.
-        Sighting seen = awaited == null || LiveFiles.owesPast(present.recent()) ? null : sight(awaited.edition(), nowMs);
+        Sighting seen = awaited == null || LiveFiles.owesPast(present.recent()) ? null : sight(awaited, nowMs);
         return seen == null ? null : settle(live, edition, present.whole(), seen);
     }
 
@@ -104,11 +104,11 @@ final class Reunion {
         }
         TitleIndex head = LiveStream.readHead(destination, destination.store().newest(title.id()));
         Prologue awaited = Prologue.of(head);
-        if (head == null || awaited == null) {
+        if (head == null || awaited == null || !awaited.isWorthStayingFor(destination.fence())) {
             lookMs = nowMs + LOOK_EVERY_MS;
             return head != null;
         }
-        Sighting seen = sight(awaited.edition(), nowMs);
+        Sighting seen = sight(awaited, nowMs);
         if (seen == null || !head.hasEnded()) {
             return false;
         }
@@ -143,7 +143,8 @@ final class Reunion {
     }
 
     /** A keeper that has just returned may be behind the other, or have yet to get its copies back. */
-    private @Nullable Sighting sight(int id, long nowMs) {
+    private @Nullable Sighting sight(Prologue awaited, long nowMs) {
+        int id = awaited.edition();
         if (look == null && nowMs >= lookMs) {
             look = new FutureTask<>(() -> lookFor(id));
             env.background().execute(look);
@@ -154,7 +155,7 @@ final class Reunion {
         Sighting seen = look.state() == Future.State.SUCCESS ? look.resultNow() : null;
         look = null;
         lookMs = nowMs + LOOK_EVERY_MS;
-        if (seen == null || seen.id != id || (seen.edition != null && seen.index == null && !seen.haveAllAnswered)) {
+        if (seen == null || seen.id != id || (seen.edition != null && !seen.haveAllAnswered && (seen.index == null || awaited.kind() == Prologue.Kind.READ_IN_PART))) {
             halfSinceMs = Long.MAX_VALUE;
             return null;
         }
@@ -185,12 +186,15 @@ final class Reunion {
     }
 
     private Outcome settle(LiveTitle live, int edition, TitleIndex present, Sighting seen) throws IOException {
+        Prologue awaited = Objects.requireNonNull(Prologue.of(present));
+        boolean isContinued = awaited.kind() == Prologue.Kind.READ_IN_PART;
         TitleIndex earlier = seen.index;
         if (seen.edition == null || earlier == null) {
-            notices.accept("No origin has " + name + "'s past any more");
+            if (!isContinued) {
+                notices.accept("No origin has " + name + "'s past any more");
+            }
             return Outcome.NOTHING;
         }
-        Prologue awaited = Objects.requireNonNull(Prologue.of(present));
         Prologue.Beginning beginning = Objects.requireNonNull(awaited.beginning());
         EditionStore store = destination.store();
         long missedMs = IndexAge.missedMs(earlier, store.clocks(seen.id), env.calendar());
@@ -198,11 +202,14 @@ final class Reunion {
                 earlier.inheritedFrom(seen.id),
                 present,
                 missedMs - IndexAge.missedMs(present, store.clocks(edition), env.calendar()),
-                beginning.agoMs(store, env.calendar()) - missedMs);
-        if (earlier.hasEnded() || (!awaited.isByStandby() && -joint.overlapMs > LiveStart.ABANDONED_AFTER.toMillis())) {
+                beginning.agoMs(store, env.calendar()) - missedMs, isContinued);
+        boolean wasAbandoned = -joint.overlapMs > LiveStart.ABANDONED_AFTER.toMillis();
+        if ((earlier.hasEnded() && !isContinued) || (wasAbandoned && awaited.kind() == Prologue.Kind.UNREAD)) {
             return Outcome.NOTHING; // It was another event.
         }
-        Prologue further = Prologue.of(earlier);
+        Prologue further = Prologue.of(earlier) != null || seen.haveAllAnswered
+                ? Prologue.of(earlier)
+                : new Prologue(seen.id, Prologue.Kind.READ_IN_PART, beginning);
         Map<String, String> texts = new HashMap<>();
         if (LiveStream.hasLongPast(earlier, 2 * LiveChannel.RETURN_MS)
                 || LiveStream.hasLongPast(present, 2 * LiveChannel.RETURN_MS)) {

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +32,9 @@ public final class HlsJoint {
 
     /** @param piece null for a gap, or for a promise that was not kept */
     private record Shown(int durationMs, @Nullable Piece piece) {
-        boolean isSameAs(Shown other) {
-            return piece != null
-                    && other.piece != null
-                    && piece.length() == other.piece.length()
-                    && piece.checksum() == other.piece.checksum();
+        /** The same for the same bytes. */
+        long mark() {
+            return piece == null ? 0 : ((long) piece.length() << Integer.SIZE) + piece.checksum();
         }
     }
 
@@ -43,6 +43,21 @@ public final class HlsJoint {
         /** The earlier playlist's number after the last segment that is needed, if the later one loses so much of its start. */
         long until(long cutMs) {
             return first(earlier) + before.size() - within(before.reversed(), overlapMs - cutMs);
+        }
+
+        /** The later playlist's first segments, as far as the earlier one has them too. */
+        List<Shown> shared() {
+            Set<Long> had = before.stream().filter(one -> one.piece != null).map(Shown::mark).collect(Collectors.toSet());
+            return after.stream().takeWhile(one -> one.piece == null || had.contains(one.mark())).toList();
+        }
+
+        /** Whether one of the earlier playlist's first segments comes after those. */
+        boolean gainsBy(int kept) {
+            Set<Long> shared = shared().stream().map(Shown::mark).collect(Collectors.toSet());
+            return before.subList(0, kept).reversed().stream()
+                    .filter(one -> one.piece != null)
+                    .limit(1)
+                    .anyMatch(one -> !shared.contains(one.mark()));
         }
 
         long lastGapEndsMs() {
@@ -76,7 +91,13 @@ public final class HlsJoint {
 
     private Map<String, String> join(LiveTitle title) {
         pairUp();
-        long cutMs = pairs.stream().mapToLong(Pair::lastGapEndsMs).max().orElse(0);
+        long cutMs = pairs.stream()
+                .mapToLong(pair -> Math.max(pair.lastGapEndsMs(), joint.isContinued ? durationMs(pair.shared()) : 0))
+                .max()
+                .orElse(0);
+        if (pairs.stream().noneMatch(pair -> joint.isContinued ? pair.gainsBy(kept(pair, cutMs)) : kept(pair, cutMs) > 0)) {
+            return Map.of();
+        }
         int most = pairs.stream().mapToInt(pair -> kept(pair, cutMs)).max().orElse(0);
         long breaks = 1
                 + pairs.stream()
@@ -86,7 +107,7 @@ public final class HlsJoint {
                         .max()
                         .orElse(0);
         Map<String, String> texts = new HashMap<>();
-        for (Pair pair : most == 0 ? List.<Pair>of() : pairs) {
+        for (Pair pair : pairs) {
             int cut = Math.min(within(pair.after, cutMs), pair.after.size() - 1);
             texts.put(
                     pair.later.path(),
@@ -123,7 +144,7 @@ public final class HlsJoint {
         long atMs = 0;
         for (Shown one : after) {
             atMs += one.durationMs;
-            if (one.isSameAs(before.getLast()) && atMs <= byClocksMs + (long) APART * one.durationMs) {
+            if (one.piece != null && one.mark() == before.getLast().mark() && atMs <= byClocksMs + (long) APART * one.durationMs) {
                 byBytesMs = atMs;
             }
         }

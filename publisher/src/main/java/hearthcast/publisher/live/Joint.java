@@ -21,11 +21,15 @@ public final class Joint {
     /** How long before the earlier one's newest segment the later one's first began. Below zero if they do not overlap. */
     public final long overlapMs;
 
+    /** Whether the later one begins with some of the earlier one's own segments, after which it may lack others. */
+    public final boolean isContinued;
+
     private final Map<String, List<Piece>> files;
     private final int inlines;
 
     /** @param earlier with pieces that name their editions */
-    public Joint(TitleIndex earlier, TitleIndex later, long endsApartMs, long overlapMs) {
+    public Joint(TitleIndex earlier, TitleIndex later, long endsApartMs, long overlapMs, boolean isContinued) {
+        this.isContinued = isContinued;
         this.earlier = earlier;
         this.later = later;
         this.endsApartMs = endsApartMs;
