@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,15 +49,15 @@ class SealedPastTest extends ChannelStage {
     private int first;
 
     @Test
-    void anUpdateCostsNoMoreAsTheEventGrows() throws Exception {
+    void anUpdateCostsNoMoreAsTheEventGrows() throws Throwable {
         padding = "";
         publisher(false);
         air(LONG);
-        long early = bytesForAnUpdate();
+        long early = bytesToPoll(() -> film(1));
 
         air(3 * 2_048 - 1);
 
-        assertThat(bytesForAnUpdate()).isLessThan(2 * early);
+        assertThat(bytesToPoll(() -> film(1))).isLessThan(2 * early);
     }
 
     @ParameterizedTest
@@ -154,13 +155,67 @@ class SealedPastTest extends ChannelStage {
                 .hasSize(filmed.size() - LONG - 1);
     }
 
-    private long bytesForAnUpdate() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "loss", "slide"})
+    void anMpdsIsSealedToo(String change) throws Throwable {
+        running.add(new LiveChannel(cluster, "tv", new Input(encoder.manifests("v.mpd"), SourceAccess.NONE), 3000, false, env, notices::add));
+        airMpd(LONG, "");
+        if (change.equals("none")) {
+            long early = bytesToPoll(() -> filmMpd(1, ""));
+            airMpd(3 * 2_048 - 1, "");
+            assertThat(bytesToPoll(() -> filmMpd(1, ""))).isLessThan(2 * early);
+        } else if (change.equals("loss")) {
+            cluster.stored.keySet().removeIf(key -> SegmentKey.track(key) == 2 && SegmentKey.sequence(key) % 50 == 0);
+            pass(30_000);
+        } else {
+            for (int left = 6; left > 0; left--) {
+                airMpd(AT_ONCE, "timeShiftBufferDepth='PT198S'");
+            }
+            assertThat(cluster.stored.keySet().stream().filter(key -> SegmentKey.track(key) == 2).count())
+                    .as("origins keep no more than the window")
+                    .isLessThan(500);
+        }
+
+        List<String> urls = List.copyOf(new FollowingPlayer(cluster, "v.mpd").reload().values());
+        assertThat(urls.size()).isBetween(change.equals("slide") ? 100 : filmed.size(), change.equals("slide") ? 102 : filmed.size());
+        for (int back = 0; back < urls.size(); back += 49) {
+            assertThat(FollowingPlayer.get(cluster, urls.reversed().get(back))).isEqualTo(filmed.reversed().get(back));
+        }
+    }
+
+    private void airMpd(int segments, String depth) throws IOException {
+        for (int left = segments; left > 0; left -= AT_ONCE) {
+            filmMpd(Math.min(left, AT_ONCE), depth);
+            pass(2 * STEP_MS);
+        }
+    }
+
+    private void filmMpd(int segments, String depth) throws IOException {
+        for (int left = segments; left > 0; left--) {
+            encoder.write(filmed.size() + ".m4s", "a " + filmed.size());
+            filmed.add("a " + filmed.size());
+        }
+        nowMs = Math.max(nowMs, 2_000L * (filmed.size() - 1));
+        encoder.write("v.mpd", """
+                <MPD type='dynamic' availabilityStartTime='2026-01-01T00:00:00Z' minimumUpdatePeriod='PT2S' %s>
+                  <Period id='p'><AdaptationSet contentType='video'>
+                    <SegmentTemplate startNumber='0' media='$Number$.m4s'>
+                      <SegmentTimeline><S t='0' d='2' r='%d'/></SegmentTimeline>
+                    </SegmentTemplate><Representation id='900' bandwidth='900000'/>
+                  </AdaptationSet></Period>
+                </MPD>
+                """.formatted(depth, filmed.size() - 1));
+    }
+
+    private long bytesToPoll(Executable filming) throws Throwable {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        film(1);
+        filming.execute();
+        long index = cluster.stored.floorKey(SegmentKey.of(0, 1, 0) - 1);
         long before = threads.getCurrentThreadAllocatedBytes();
-        running.getLast().poll(nowMs - STEP_MS);
-        assertThat(index().playlists().get("v.m3u8")).endsWith((listed.size() - 1) + ".m4s\n");
-        return threads.getCurrentThreadAllocatedBytes() - before;
+        running.getLast().poll(nowMs);
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+        assertThat(cluster.stored).containsKey(index + 1);
+        return bytes;
     }
 
     private LiveChannel publisher(boolean standby) throws IOException {

@@ -4,6 +4,7 @@ import hearthcast.client.index.MpdEvents;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveFiles.Placed;
+import hearthcast.publisher.live.Stowage;
 import hearthcast.publisher.read.Locator;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.Representation;
@@ -15,6 +16,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
@@ -31,6 +34,9 @@ final class LivePeriod {
     /** @param isLate whether it was listed behind the edge, so that players who were watching do not get it */
     record Cut(long time, long duration, Placed placed, boolean isLate) {}
 
+    /** So many segments that follow each other and last as long. */
+    private record Run(long time, long duration, int count, boolean isLate) {}
+
     /** One representation's segments, of which it has one at least. */
     static final class Series {
         final LiveLane lane;
@@ -39,6 +45,10 @@ final class LivePeriod {
         final long timeOffset;
         final Deque<Cut> cuts = new ArrayDeque<>();
         final @Nullable Placed initialization;
+
+        /** Between the first of the {@link #cuts} and the others. */
+        private final List<Run> sealed = new ArrayList<>();
+
         private final boolean isPlayed;
         private final String extension;
 
@@ -63,7 +73,13 @@ final class LivePeriod {
         }
 
         boolean isShown(int listedTracks, boolean withLate) {
-            return track < listedTracks && (withLate || cuts.stream().anyMatch(cut -> !cut.isLate));
+            return track < listedTracks && (withLate || runs().anyMatch(run -> !run.isLate));
+        }
+
+        private Stream<Run> runs() {
+            Function<Cut, Run> alone = cut -> new Run(cut.time, cut.duration, 1, cut.isLate);
+            return Stream.of(cuts.stream().limit(1).map(alone), sealed.stream(), cuts.stream().skip(1).map(alone))
+                    .flatMap(part -> part);
         }
 
         /** Rounded down, so that there is media up to it. */
@@ -142,7 +158,7 @@ final class LivePeriod {
     }
 
     boolean hasLate() {
-        return series.values().stream().anyMatch(one -> one.cuts.stream().anyMatch(Cut::isLate));
+        return series.values().stream().anyMatch(one -> one.runs().anyMatch(Run::isLate));
     }
 
     /** How far all its sound and pictures go that are running, on the players' timeline. */
@@ -189,6 +205,46 @@ final class LivePeriod {
     /** Whether a player would find anything in it. */
     boolean hasAny(int listedTracks, boolean withLate) {
         return keys.stream().map(series::get).anyMatch(one -> one != null && one.isShown(listedTracks, withLate));
+    }
+
+    /** Keeps only the times of each representation's older segments, but for its first. Their files stay listed. */
+    void seal() {
+        for (Series one : series.values()) {
+            Cut first = one.cuts.removeFirst();
+            while (one.cuts.size() > Stowage.UNSEALED) {
+                Cut cut = one.cuts.removeFirst();
+                files.seal(cut.placed, true);
+                Run last = one.sealed.isEmpty() ? null : one.sealed.getLast();
+                if (last != null
+                        && cut.time == last.time + last.count * last.duration
+                        && cut.duration == last.duration
+                        && cut.isLate == last.isLate) {
+                    one.sealed.set(one.sealed.size() - 1, new Run(last.time, last.duration, last.count + 1, last.isLate));
+                } else {
+                    one.sealed.add(new Run(cut.time, cut.duration, 1, cut.isLate));
+                }
+            }
+            one.cuts.addFirst(first);
+        }
+    }
+
+    /** Call before anything but its newest segments is looked at or changed. */
+    void unseal() {
+        for (Series one : series.values().stream().filter(one -> !one.sealed.isEmpty()).toList()) {
+            files.unstow(_ -> true);
+            Cut first = one.cuts.removeFirst();
+            for (Run run : one.sealed.reversed()) {
+                for (int at = run.count - 1; at >= 0; at--) {
+                    long time = run.time + at * run.duration;
+                    Placed placed = Objects.requireNonNull(files.find(folder(one) + time + one.extension, 0));
+                    files.list(placed, 0);
+                    files.seal(placed, false);
+                    one.cuts.addFirst(new Cut(time, run.duration, placed, run.isLate));
+                }
+            }
+            one.cuts.addFirst(first);
+            one.sealed.clear();
+        }
     }
 
     /** Forgets the segments that end before this time, but for each representation's last. */
@@ -272,7 +328,7 @@ final class LivePeriod {
             template.setAttribute("initialization", folder + TrackLayout.LIVE_MPD_INITIALIZATION);
         }
         TimelineWriter timeline = new TimelineWriter(template);
-        one.cuts.stream().filter(cut -> withLate || !cut.isLate).forEach(cut -> timeline.add(cut.time, cut.duration));
+        one.runs().filter(run -> withLate || !run.isLate).forEach(run -> timeline.add(run.time, run.duration, run.count));
     }
 
     private String folder(Series one) {

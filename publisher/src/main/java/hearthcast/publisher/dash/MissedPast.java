@@ -166,6 +166,7 @@ final class MissedPast {
     }
 
     private void plan(Mpd mpd, Owed due) {
+        players.unseal();
         planned = due;
         plannedRun = timeline.run();
         plannedAtMs = System.currentTimeMillis();

@@ -96,6 +96,7 @@ final class PlayersMpd {
     /** See {@link TitleIndex#START_NOTE}. */
     private String start = "";
 
+    private boolean hasSlid;
     private String rendered = "";
     private long renderedMs;
 
@@ -135,6 +136,10 @@ final class PlayersMpd {
                 && periods.getFirst().id >= lostBelowId
                 && periods.getLast().lastMs() > owed.untilMs;
         return isPassed ? owed : null;
+    }
+
+    void unseal() {
+        periods.forEach(LivePeriod::unseal);
     }
 
     long oldestMs() {
@@ -286,10 +291,17 @@ final class PlayersMpd {
         long delayMs = Math.max(mpd.millis(root, "suggestedPresentationDelay", 0), behind * segmentMs());
         long depthMs = Math.max(mpd.millis(root, "timeShiftBufferDepth", 0), 2 * delayMs);
         offer(ended, listedTracks);
+        boolean hasDepth = root.hasAttribute("timeShiftBufferDepth");
+        hasSlid |= hasDepth && endMs() - depthMs - segmentMs() > periods.getFirst().startMs;
+        if (hasSlid || periods.getFirst().id < lostBelowId) {
+            unseal();
+        } else if (owed == null && title.maySeal()) {
+            periods.forEach(LivePeriod::seal);
+        }
         if (shown(listedTracks, true).getLast().id >= lostBelowId) {
             periods.removeIf(period -> period.id < lostBelowId);
         }
-        if (root.hasAttribute("timeShiftBufferDepth")) {
+        if (hasDepth) {
             LivePeriod last = shown(listedTracks, true).getLast();
             oldestMs = last.endMs(segmentMs()) - depthMs - segmentMs();
             // A period lasts until the next starts, which is how dash.js learns of its end after an outage.

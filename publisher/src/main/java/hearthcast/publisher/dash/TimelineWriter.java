@@ -17,15 +17,21 @@ final class TimelineWriter {
     }
 
     void add(long time, long lasts) {
-        if (run != null && time == end && lasts == duration) {
-            run.setAttribute("r", Integer.toString(++repeats));
-        } else {
+        add(time, lasts, 1);
+    }
+
+    void add(long time, long lasts, int count) {
+        if (run == null || time != end || lasts != duration) {
             run = Xml.add(timeline, "S");
             run.setAttribute("t", Long.toString(time));
             run.setAttribute("d", Long.toString(lasts));
-            repeats = 0;
+            repeats = -1;
         }
-        end = time + lasts;
+        repeats += count;
+        if (repeats > 0) {
+            run.setAttribute("r", Integer.toString(repeats));
+        }
+        end = time + count * lasts;
         duration = lasts;
     }
 }

@@ -6,6 +6,7 @@ import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.Skipped;
 import hearthcast.client.index.Uris;
 import hearthcast.common.io.Crc;
+import hearthcast.publisher.live.Stowage;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.PlaylistReader;
 import java.nio.ByteBuffer;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * known by its checksum. If that changes, as with fresh tokens, it is only skimmed. For one thread at a time.
  */
 final class Abridger {
-    /** More than anything remembers of a run, and than any mirror lags. */
-    static final int KEPT = 128;
-
     /** It leaves out so many at a time. */
     static final int STEP = 256;
 
@@ -44,11 +42,11 @@ final class Abridger {
         String before = opening;
         opening = first.stated + " " + first.rangeEnd + " " + first.name;
         // One that slides need not say so.
-        if (!opening.equals(before) || first.stated < 0 || taken - first.stated < KEPT + STEP) {
+        if (!opening.equals(before) || first.stated < 0 || taken - first.stated < Stowage.UNSEALED + STEP) {
             start = new Start();
             return null;
         }
-        int skipped = (int) Math.min(Integer.MAX_VALUE, (taken - first.stated - KEPT) / STEP * STEP);
+        int skipped = (int) Math.min(Integer.MAX_VALUE, (taken - first.stated - Stowage.UNSEALED) / STEP * STEP);
         if (skipped < start.segments || !start.begins(playlist)) {
             start = new Start();
         }

@@ -425,7 +425,7 @@ final class LiveWindow {
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
-        if (maySeal() && carried.size() >= Abridger.KEPT + Abridger.STEP) {
+        if (maySeal() && carried.size() >= Stowage.UNSEALED + Abridger.STEP) {
             sealBefore(Long.MIN_VALUE);
         }
         return reading.seam;
@@ -433,7 +433,7 @@ final class LiveWindow {
 
     /** Whether nothing that it has is to change or to slide out, as far as can be told. */
     synchronized boolean maySeal() {
-        return !hasSlid
+        return title.maySeal() && !hasSlid
                 && !run.isEmpty()
                 && (carried.isEmpty() || keepsCarried)
                 && !showsPromises()

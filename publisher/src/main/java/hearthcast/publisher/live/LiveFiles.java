@@ -647,7 +647,9 @@ public final class LiveFiles {
         StowedFiles page = paging.get();
         files.forEach((name, pieces) -> {
             pieces.forEach(piece -> Objects.requireNonNull(named.get(name)).remove(piece.offset()));
-            spent.add(pathOf(name), versionOf(name));
+            if (!name.startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
+                spent.add(pathOf(name), versionOf(name));
+            }
             if (!Objects.requireNonNull(named.get(name)).isEmpty()) {
                 stowedUntil.merge(name, pieces.getLast().end(), Math::max);
             }
@@ -669,13 +671,21 @@ public final class LiveFiles {
     public synchronized void unstow(Predicate<StowedFiles> isNeeded) {
         Map<Boolean, List<StowedFiles>> byNeed = stowed.stream().collect(Collectors.partitioningBy(isNeeded));
         stowed = List.copyOf(Objects.requireNonNull(byNeed.get(false)));
+        // An MPD gives each segment a second name.
+        Map<Piece, Placed> byPiece = new HashMap<>();
         for (StowedFiles page : Objects.requireNonNull(byNeed.get(true))) {
+            if (byPiece.isEmpty()) {
+                placed().forEach(one -> byPiece.put(one.first(), one));
+            }
             page.files().forEach((name, pieces) -> {
                 newestVersions.merge(pathOf(name), versionOf(name), Math::max);
                 for (Piece piece : pieces) {
-                    Placed placed = new Placed();
-                    placed.pieces.add(piece.shifted(-piece.offset()));
-                    placed.version = versionOf(name);
+                    Placed placed = byPiece.computeIfAbsent(piece.shifted(-piece.offset()), own -> {
+                        Placed fresh = new Placed();
+                        fresh.pieces.add(own);
+                        return fresh;
+                    });
+                    placed.version = Math.max(placed.version, versionOf(name));
                     placed.isSealed = true;
                     named.computeIfAbsent(name, _ -> new TreeMap<>()).put(piece.offset(), placed);
                 }

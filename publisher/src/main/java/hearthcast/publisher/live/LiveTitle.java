@@ -139,6 +139,11 @@ public final class LiveTitle {
         }
     }
 
+    /** Two manifests would share files, which neither could then unseal. */
+    public boolean maySeal() {
+        return source.tops().size() == 1;
+    }
+
     /** Reads and places a key, an initialisation segment or a side file. */
     public Placed place(Reference file) {
         return files.place(file, source.readBeside(file));
