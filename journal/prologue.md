@@ -33,6 +33,17 @@ Only the last was built.
 - **DASH** goes by the MPDs' dates, unless the ages say that those would drop over 10 s too much. A timeline cannot start earlier afterwards, so such a programme's starts a week before its encoder's. Gateways already moved a recording to its first segment, but only if its first period had slid; now they do for any.
 - **Names.** A restarted encoder uses them again, so earlier files get a prefix, or their periods new ids. Maps that travel in the index are told apart by a number that each programme counts from 0. Rereading found that two would have become one.
 
+## An index that is only behind
+
+The same absence had a smaller loss, which no list had. A publisher leapt from an older index, since the keeper with the last one was away, and its restarted encoder did not list what lay between.
+Such a leap now notes a prologue too. The seam is then after the segments that both indexes have, by their checksums, or at the end of the MPD's hole. Most often the keeper has nothing more.
+So it waits for every keeper, but the publisher does not stay for that after the end, or each site that is lost would hold up an exit. A rerun joins it.
+
+## On real processes
+
+`absent_origins_cut_off_the_past`, with five origins, of which the three keepers were killed with the publisher and its encoder. On a machine at three times its capacity, the next publisher was on air in 17 s.
+The past was joined 1 s after the keepers were healthy. The recording had every moment once, and a watcher played through without reloading. A first run measured 50 s, with a probe that asked for each of the absent segments in turn.
+
 ## What is left
 
 - Those who watched the earlier programme have to reload, since its numbers are unknown. A standby therefore still waits 30 s first.
