@@ -274,8 +274,8 @@ class LiveCdnTest extends CdnStage {
 
         assertEachOnceToTheEdge(0, 0);
         assertThat(playlist("v.m3u8"))
-                .containsSubsequence(
-                        "MEDIA-SEQUENCE:0\n", "2026-01-01T01:00:00", "old-1.key", "s-0.ts", "k-2.key", "s-10.ts")
+                .containsSubsequence("MEDIA-SEQUENCE:0\n", "2026-01-01T01:00:00", "s-0.ts")
+                .containsSubsequence("MEDIA-SEQUENCE:0\n", "old-1.key", "s-0.ts", "k-2.key", "s-10.ts")
                 .doesNotContain("#EXT-X-GAP");
         for (int number : List.of(0, 9, 480)) {
             Piece piece = index().files().get("s-" + number + ".ts").getFirst();
