@@ -38,3 +38,6 @@ One run, with two token boxes, a box of 0.6.0, and a viewer of each release. Non
 | Control was restored from before the key and the suspensions | Both stayed in force |
 | One box lost its whole folder, and one its `identity.json` | Each got its id back, and earned again |
 | 100,000 tokens | 28 s, on eight busy cores. Just after a restore, ids come at 1,024 a second at most, on average. |
+
+`payouts_by_account` was a second trial, by another hand: one run, with three token boxes and three periods. Boxes were wiped three times, control was restored from before the tokens and the ledger from before two closes, and one device changed its account.
+Every payout went to the right account, the periods added up to the credit to the byte, and no receipt was turned down. Viewers played 14,400,000 bytes, and 14,401,542 were credited.

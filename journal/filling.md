@@ -20,6 +20,11 @@ With no limits set, no order and no random draw changes.
 Two shards keep each shelf. In a small cluster both order a seed at once, and the second is served by the first one's box. Charging both used 12.9 MB of a budget of 30, on real processes.
 Under limits the second now waits until it has had budget to spare for 30 s, as it would in a large cluster.
 
+## On real processes
+
+One run of `filling_cannot_be_steered`. Outside the hours origins sent nothing for filling. Under a budget of 4 Mbps they sent 25.9 MB of the 30 allowed, and with no limit 34.6 MB in 30 s.
+What limits cost in refusals at the next peak has not been simulated.
+
 ## What it costs
 
 - A shard can be one title's part of a shelf ahead of its budget, and a fill that has begun outlasts the hours.

@@ -130,7 +130,7 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 
 ## What is left
 
-- The publisher's work and memory still grow with the event, and an MPD without a depth now never slides. Once an update takes longer than a segment, the channel lags and a standby takes over without need.
+- The publisher's work and memory [still grow a little](sealed-past.md#what-still-grows) with the event, and an MPD without a depth now never slides.
 - After a second change of start, those who joined between the two lose the past too. They get it by loading again.
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
 - If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.

@@ -44,6 +44,8 @@ So it waits for every keeper, but the publisher does not stay for that after the
 `absent_origins_cut_off_the_past`, with five origins, of which the three keepers were killed with the publisher and its encoder. On a machine at three times its capacity, the next publisher was on air in 17 s.
 The past was joined 1 s after the keepers were healthy. The recording had every moment once, and a watcher played through without reloading. A first run measured 50 s, with a probe that asked for each of the absent segments in turn.
 
+In one run with dash.js, a watcher played 20.5 s of the 21 around a join, and the recording had 136.9 s of frames of 138.
+
 ## What is left
 
 - Those who watched the earlier programme have to reload, since its numbers are unknown. A standby therefore still waits 30 s first.

@@ -147,8 +147,7 @@ It then sent the batch again with newer entries, which took as long.
 | **Wait 32 s for a batch, and hang up as soon as a beat goes unanswered** | A connection that alone is dropped in silence takes 32 s to replace. |
 
 In one run with six boxes and 3 s a sync, the ledger then answered 937 receipts in 60 s, repeats included, and the boxes' backlog stayed near 310. It had risen to 583.
-A leader that commits nothing for 16 s is now unhealthy, which covers two followers that are slower still. An election on such disks should not finish, by its three syncs in a row;
-replicas without a leader are unhealthy already.
+A leader that commits nothing for 16 s is now unhealthy, which covers two followers that are slower still.
 
 ## Three blank folders
 

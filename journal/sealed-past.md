@@ -24,7 +24,15 @@ Three traps were found by reading. `trim` went by the files in memory, and would
 
 ## Cost
 
-FIGURES
+HLS with six rungs, one run each, on a loaded machine. CPU is the thread's, the median of 21 updates. Heap leaves out the model's origins and encoder. DASH was not measured.
+
+| Segments | Before | Now |
+|---|---|---|
+| 10,926 | 135 ms, 42 MB | 86 ms, 31 MB |
+| 49,926 | 657 ms, 120 MB | 233 ms, 35 MB |
+| 259,326 | 5.7 s, 526 MB, in [a run](pages.md) before that caching | 343 ms, 70 MB |
+
+That is much flatter, but not constant.
 
 ## What still grows
 

@@ -9,19 +9,10 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 |---|---|
 | The delivery core | One seed of `crowd-close` refused 25 in 100,000, and one of `six-matches` 241. Random seed 1000000110 does not get its top rung back. |
 | Parts of DASH | Shaka Player stood for over 20 s after a takeover on another encoder. |
-| Viewing figures | In one independent trial a bad ISP did not show within 45 s; its buffers may not have run dry. |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
-| | One run got 503 for ten segments with the origin dead, which 0.6.0 played. It held with `--preheat`. Not traced. |
-| Pages | The publisher holds the whole event: 526 MB and 5.7 s of CPU an update at 259,000 segments, under load. That has since fallen by about 30%, and still grows with the event. An MPD without a depth no longer slides. |
-| | VLC and ffmpeg stay in the first period of an MPD that leapt. |
 | Homes' reports | A slow origin is named and left, but 1 of 618 requests was refused, on a saturated machine. |
 
 ## From reading
 
-- **The ledger and control.** With 3 s a sync, an election would not finish.
-- **Restores.** Values that 0.6.0 set have no stamps.
 - **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three.
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.
-- **Starts after an outage.** `Pools.cold` stays set until the home's next ask, so a start a minute later begins low.
-- **Tokens.** Payouts by account after wiped boxes and restores have had no independent trial.
-- **Pages.** See [what is left](../pages.md#what-is-left).

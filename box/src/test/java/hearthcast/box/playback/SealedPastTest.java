@@ -120,7 +120,10 @@ class SealedPastTest extends ChannelStage {
         publisher(false);
         air(LONG);
 
-        cluster.stored.keySet().removeIf(key -> SegmentKey.track(key) == 1 || (SegmentKey.track(key) == 2 && SegmentKey.sequence(key) % 50 == 0));
+        cluster.stored
+                .keySet()
+                .removeIf(key -> SegmentKey.track(key) == 1
+                        || (SegmentKey.track(key) == 2 && SegmentKey.sequence(key) % 50 == 0));
         pass(30_000);
         air(1);
 
@@ -150,7 +153,8 @@ class SealedPastTest extends ChannelStage {
         air(LONG / 4);
 
         assertWhole();
-        assertThat(segments(cluster.text("tv/v.m3u8?hearthcast-start=0&hearthcast-programme=" + cluster.current("tv").programme())))
+        assertThat(segments(cluster.text("tv/v.m3u8?hearthcast-start=0&hearthcast-programme="
+                        + cluster.current("tv").programme())))
                 .as("for those who were watching")
                 .hasSize(filmed.size() - LONG - 1);
     }
@@ -158,7 +162,14 @@ class SealedPastTest extends ChannelStage {
     @ParameterizedTest
     @ValueSource(strings = {"none", "loss", "slide"})
     void anMpdsIsSealedToo(String change) throws Throwable {
-        running.add(new LiveChannel(cluster, "tv", new Input(encoder.manifests("v.mpd"), SourceAccess.NONE), 3000, false, env, notices::add));
+        running.add(new LiveChannel(
+                cluster,
+                "tv",
+                new Input(encoder.manifests("v.mpd"), SourceAccess.NONE),
+                3000,
+                false,
+                env,
+                notices::add));
         airMpd(LONG, "");
         if (change.equals("none")) {
             long early = bytesToPoll(() -> filmMpd(1, ""));
@@ -171,15 +182,20 @@ class SealedPastTest extends ChannelStage {
             for (int left = 6; left > 0; left--) {
                 airMpd(AT_ONCE, "timeShiftBufferDepth='PT198S'");
             }
-            assertThat(cluster.stored.keySet().stream().filter(key -> SegmentKey.track(key) == 2).count())
+            assertThat(cluster.stored.keySet().stream()
+                            .filter(key -> SegmentKey.track(key) == 2)
+                            .count())
                     .as("origins keep no more than the window")
                     .isLessThan(500);
         }
 
-        List<String> urls = List.copyOf(new FollowingPlayer(cluster, "v.mpd").reload().values());
-        assertThat(urls.size()).isBetween(change.equals("slide") ? 100 : filmed.size(), change.equals("slide") ? 102 : filmed.size());
+        List<String> urls =
+                List.copyOf(new FollowingPlayer(cluster, "v.mpd").reload().values());
+        assertThat(urls.size())
+                .isBetween(change.equals("slide") ? 100 : filmed.size(), change.equals("slide") ? 102 : filmed.size());
         for (int back = 0; back < urls.size(); back += 49) {
-            assertThat(FollowingPlayer.get(cluster, urls.reversed().get(back))).isEqualTo(filmed.reversed().get(back));
+            assertThat(FollowingPlayer.get(cluster, urls.reversed().get(back)))
+                    .isEqualTo(filmed.reversed().get(back));
         }
     }
 
@@ -222,7 +238,14 @@ class SealedPastTest extends ChannelStage {
         if (listed.isEmpty()) {
             film(1);
         }
-        running.add(new LiveChannel(cluster, "tv", new Input(encoder.manifests("v.m3u8"), SourceAccess.NONE), 3000, standby, env, notices::add));
+        running.add(new LiveChannel(
+                cluster,
+                "tv",
+                new Input(encoder.manifests("v.m3u8"), SourceAccess.NONE),
+                3000,
+                standby,
+                env,
+                notices::add));
         pass(STEP_MS);
         return running.getLast();
     }
@@ -246,11 +269,18 @@ class SealedPastTest extends ChannelStage {
                 tags += (n == 0 ? "" : "#EXT-X-DISCONTINUITY\n") + "#EXT-X-MAP:URI=\"" + n + ".mp4\"\n";
             }
             if (isOneFile) {
-                Files.writeString(encoder.folder.resolve("all.m4s"), content, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                Files.writeString(
+                        encoder.folder.resolve("all.m4s"),
+                        content,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.APPEND);
             } else {
                 encoder.write(n + ".m4s", content);
             }
-            listed.add(tags + "#EXTINF:2,\n" + (isOneFile ? "#EXT-X-BYTERANGE:8" + (n % 10 == 0 ? "@" + 8 * n : "") + "\nall.m4s\n" : n + ".m4s\n"));
+            listed.add(tags + "#EXTINF:2,\n"
+                    + (isOneFile
+                            ? "#EXT-X-BYTERANGE:8" + (n % 10 == 0 ? "@" + 8 * n : "") + "\nall.m4s\n"
+                            : n + ".m4s\n"));
             filmed.add(content);
         }
         write("");
@@ -263,30 +293,40 @@ class SealedPastTest extends ChannelStage {
                         .skip(first)
                         .collect(Collectors.joining(
                                 "",
-                                "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + (isOneFile ? 0 : first) + "\n" + header
-                                        + (first > 0 ? "#EXT-X-MAP:URI=\"0.mp4\"\n" : ""),
+                                "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:" + (isOneFile ? 0 : first)
+                                        + "\n" + header + (first > 0 ? "#EXT-X-MAP:URI=\"0.mp4\"\n" : ""),
                                 end)));
     }
 
     private void assertWhole() throws Exception {
         List<Item> segments = segments(cluster.text("tv/v.m3u8"));
         assertThat(segments).hasSameSizeAs(filmed).noneMatch(Item::gap);
-        for (int at : IntStream.range(0, filmed.size()).filter(at -> at % 50 == 0 || at == filmed.size() - 1).toArray()) {
+        for (int at : IntStream.range(0, filmed.size())
+                .filter(at -> at % 50 == 0 || at == filmed.size() - 1)
+                .toArray()) {
             Item one = segments.get(at);
             long from = one.reference().offset();
-            byte[] content = cluster.get("tv/" + one.line().text(), "Range", "bytes=" + from + "-" + (from + 7)).body();
+            byte[] content = cluster.get("tv/" + one.line().text(), "Range", "bytes=" + from + "-" + (from + 7))
+                    .body();
             assertThat(new String(content, UTF_8)).as(one.line().text()).isEqualTo(filmed.get(at));
         }
     }
 
     private static List<Item> segments(String text) {
-        return PublishedNames.read("v.m3u8", text).items().stream().filter(item -> item.line().isUri()).toList();
+        return PublishedNames.read("v.m3u8", text).items().stream()
+                .filter(item -> item.line().isUri())
+                .toList();
     }
 
     /** Each segment's bytes and map, and where the discontinuities are. */
     private static List<String> outline(String text) {
-        List<String> outline = new ArrayList<>(text.lines().filter(line -> line.matches("#EXT-X-DISCONTINUITY|[^#].*")).toList());
-        PublishedNames.read("v.m3u8", text).segments().forEach(one -> outline.add(one.reference().offset() + " " + one.initialization().path()));
+        List<String> outline = new ArrayList<>(text.lines()
+                .filter(line -> line.matches("#EXT-X-DISCONTINUITY|[^#].*"))
+                .toList());
+        PublishedNames.read("v.m3u8", text)
+                .segments()
+                .forEach(one -> outline.add(
+                        one.reference().offset() + " " + one.initialization().path()));
         return outline;
     }
 }

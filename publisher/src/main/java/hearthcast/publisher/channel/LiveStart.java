@@ -128,7 +128,8 @@ final class LiveStart {
     }
 
     /** What the recording that it has repeated still lacks. */
-    @Nullable Prologue prologueLeft() {
+    @Nullable
+    Prologue prologueLeft() {
         return recording == null ? null : recording.prologue();
     }
 
@@ -303,7 +304,8 @@ final class LiveStart {
 
     private @Nullable Title adopt(Running from, long nowMs) throws IOException {
         long missedMs = IndexAge.missedMs(from.index, destination.store().clocks(from.title.id()), calendar);
-        stream = streams.get().awaiting(leaps ? Prologue.ifBehind(from.index, from.title.id(), destination.fence()) : null);
+        stream = streams.get()
+                .awaiting(leaps ? Prologue.ifBehind(from.index, from.title.id(), destination.fence()) : null);
         Adoption adoption = new Adoption(
                 from.index,
                 missedMs,

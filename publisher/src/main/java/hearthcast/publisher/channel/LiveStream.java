@@ -309,7 +309,8 @@ public final class LiveStream {
     }
 
     Recording recording() {
-        return new Recording(listing().title().id(), Objects.requireNonNull(last).whole());
+        return new Recording(
+                listing().title().id(), Objects.requireNonNull(last).whole());
     }
 
     Title edition() {
@@ -623,7 +624,10 @@ public final class LiveStream {
         notes.putAll(live.notes);
         if (listing().title().hasParts() && !ended) {
             List<Integer> current = tracks().stream().map(LiveTrack::track).toList();
-            notes.putAll(TrackParts.notes(texts, path -> live.stowage.segmentsMarked(path, texts.getOrDefault(path, "")), live.parts.stated(listing().title(), current, indexes.next())));
+            notes.putAll(TrackParts.notes(
+                    texts,
+                    path -> live.stowage.segmentsMarked(path, texts.getOrDefault(path, "")),
+                    live.parts.stated(listing().title(), current, indexes.next())));
         }
         notes.put(TERM_NOTE, Integer.toString(isListed ? term : 0));
         if (!clocks.isEmpty()) {
@@ -720,11 +724,13 @@ public final class LiveStream {
         Stream.concat(
                         Stream.concat(indexes.oldestKept(id, live.tracks()), pager.keys(id)),
                         Stream.concat(
-                                retained.loose().values().stream()
-                                .flatMap(List::stream)
-                                .filter(piece -> piece.inline() == null)
-                                .map(piece -> piece.key(id)),
-                                retained.stowed().stream().flatMap(page -> page.spans().stream()).map(Pages.Span::first))
+                                        retained.loose().values().stream()
+                                                .flatMap(List::stream)
+                                                .filter(piece -> piece.inline() == null)
+                                                .map(piece -> piece.key(id)),
+                                        retained.stowed().stream()
+                                                .flatMap(page -> page.spans().stream())
+                                                .map(Pages.Span::first))
                                 .filter(key -> !keepsRoom || SegmentKey.track(key) < TrackLayout.FIRST_MEDIA_TRACK))
                 .filter(key -> !live.files.isOwed(SegmentKey.track(key)))
                 .forEach(key -> oldest.merge(SegmentKey.rendition(key), key, Math::min));

@@ -137,7 +137,8 @@ final class Pager {
         notes.replaceAll((subject, text) ->
                 subject.startsWith(TitleIndex.SEQUEL_NOTE) ? texts.cut(subject, text, manifests, listing) : text);
         List<TextPage> textPages = stowedTexts.values().stream()
-                .map(page -> new TextPage(page.id(), store(page.id(), page::packed, nowMs), page.opening(), page.chars()))
+                .map(page ->
+                        new TextPage(page.id(), store(page.id(), page::packed, nowMs), page.opening(), page.chars()))
                 .toList();
         List<FilePage> filePages = new ArrayList<>();
         for (StowedFiles page : stowed) {
@@ -148,16 +149,25 @@ final class Pager {
         for (FileCutter.Sheaf sheaf : cut.sheaves()) {
             Supplier<byte[]> packed = () -> TitleIndex.pack(FilePage.toFields(sheaf.files()));
             boolean sharesFiles = sheaf.isPartOf(given.files())
-                    || stowed.stream().anyMatch(page -> page.sharesFiles() && page.names().mayInclude(sheaf.names().first()));
-            filePages.add(new FilePage(sheaf.id(), store(sheaf.id(), packed, nowMs), sheaf.names(), sharesFiles, sheaf.spans()));
-            files.stow(sheaf.files(), () -> new StowedFiles(sheaf.id(), packed.get(), sheaf.names(), sharesFiles, sheaf.spans()));
+                    || stowed.stream()
+                            .anyMatch(page -> page.sharesFiles()
+                                    && page.names().mayInclude(sheaf.names().first()));
+            filePages.add(new FilePage(
+                    sheaf.id(), store(sheaf.id(), packed, nowMs), sheaf.names(), sharesFiles, sheaf.spans()));
+            files.stow(
+                    sheaf.files(),
+                    () -> new StowedFiles(sheaf.id(), packed.get(), sheaf.names(), sharesFiles, sheaf.spans()));
         }
         if (hasSent) {
             files.fill(TrackLayout.ASSET_TRACK, files.nextSequence(TrackLayout.ASSET_TRACK) + Pages.FOLLOWED_BY);
         }
         stored.values().removeIf(page -> nowMs - page.namedMs > KEPT_MS);
         TitleIndex head = given.with(playlists, cut.loose(), notes, new Pages(textPages, filePages));
-        return new Paged(head, given.with(given.playlists(), given.files(), given.notes(), head.pages()), List.copyOf(stowedTexts.values()), stowed);
+        return new Paged(
+                head,
+                given.with(given.playlists(), given.files(), given.notes(), head.pages()),
+                List.copyOf(stowedTexts.values()),
+                stowed);
     }
 
     /** Those that origins should keep. */

@@ -80,7 +80,7 @@ record Prologue(int edition, Kind kind, @Nullable Beginning beginning) {
     String toNote() {
         return beginning == null
                 ? null
-                : edition + " " + kind + " " + beginning.edition + " " + beginning.beforeMs + " "
-                        + beginning.writtenMs + " " + beginning.clocks;
+                : edition + " " + kind + " " + beginning.edition + " " + beginning.beforeMs + " " + beginning.writtenMs
+                        + " " + beginning.clocks;
     }
 }

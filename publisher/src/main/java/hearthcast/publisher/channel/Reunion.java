@@ -155,7 +155,11 @@ final class Reunion {
         Sighting seen = look.state() == Future.State.SUCCESS ? look.resultNow() : null;
         look = null;
         lookMs = nowMs + LOOK_EVERY_MS;
-        if (seen == null || seen.id != id || (seen.edition != null && !seen.haveAllAnswered && (seen.index == null || awaited.kind() == Prologue.Kind.READ_IN_PART))) {
+        if (seen == null
+                || seen.id != id
+                || (seen.edition != null
+                        && !seen.haveAllAnswered
+                        && (seen.index == null || awaited.kind() == Prologue.Kind.READ_IN_PART))) {
             halfSinceMs = Long.MAX_VALUE;
             return null;
         }
@@ -179,7 +183,7 @@ final class Reunion {
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
         try {
             PageCache.Packed index = pages.read(destination, destination.store().newest(id));
- return new Sighting(id, edition, index == null ? null : index.whole(), haveAllAnswered);
+            return new Sighting(id, edition, index == null ? null : index.whole(), haveAllAnswered);
         } catch (Pager.Missing _) {
             return new Sighting(id, edition, null, haveAllAnswered);
         }
@@ -202,7 +206,8 @@ final class Reunion {
                 earlier.inheritedFrom(seen.id),
                 present,
                 missedMs - IndexAge.missedMs(present, store.clocks(edition), env.calendar()),
-                beginning.agoMs(store, env.calendar()) - missedMs, isContinued);
+                beginning.agoMs(store, env.calendar()) - missedMs,
+                isContinued);
         boolean wasAbandoned = -joint.overlapMs > LiveStart.ABANDONED_AFTER.toMillis();
         if ((earlier.hasEnded() && !isContinued) || (wasAbandoned && awaited.kind() == Prologue.Kind.UNREAD)) {
             return Outcome.NOTHING; // It was another event.

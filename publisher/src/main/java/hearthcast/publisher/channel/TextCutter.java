@@ -83,7 +83,9 @@ final class TextCutter {
                         pass.pages.stream().map(Page::stowed))
                 .toList();
         stowage.onCut(name, all);
-        unpacked.put(name, pass.pages.stream().collect(Collectors.toMap(page -> page.stowed.id(), Page::text, (one, _) -> one)));
+        unpacked.put(
+                name,
+                pass.pages.stream().collect(Collectors.toMap(page -> page.stowed.id(), Page::text, (one, _) -> one)));
         all.forEach(listener);
         return pass.head.append(text, pass.done, text.length()).toString();
     }

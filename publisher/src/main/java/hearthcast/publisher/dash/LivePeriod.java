@@ -78,7 +78,10 @@ final class LivePeriod {
 
         private Stream<Run> runs() {
             Function<Cut, Run> alone = cut -> new Run(cut.time, cut.duration, 1, cut.isLate);
-            return Stream.of(cuts.stream().limit(1).map(alone), sealed.stream(), cuts.stream().skip(1).map(alone))
+            return Stream.of(
+                            cuts.stream().limit(1).map(alone),
+                            sealed.stream(),
+                            cuts.stream().skip(1).map(alone))
                     .flatMap(part -> part);
         }
 
@@ -219,7 +222,8 @@ final class LivePeriod {
                         && cut.time == last.time + last.count * last.duration
                         && cut.duration == last.duration
                         && cut.isLate == last.isLate) {
-                    one.sealed.set(one.sealed.size() - 1, new Run(last.time, last.duration, last.count + 1, last.isLate));
+                    one.sealed.set(
+                            one.sealed.size() - 1, new Run(last.time, last.duration, last.count + 1, last.isLate));
                 } else {
                     one.sealed.add(new Run(cut.time, cut.duration, 1, cut.isLate));
                 }
@@ -230,7 +234,8 @@ final class LivePeriod {
 
     /** Call before anything but its newest segments is looked at or changed. */
     void unseal() {
-        for (Series one : series.values().stream().filter(one -> !one.sealed.isEmpty()).toList()) {
+        for (Series one :
+                series.values().stream().filter(one -> !one.sealed.isEmpty()).toList()) {
             files.unstow(_ -> true);
             Cut first = one.cuts.removeFirst();
             for (Run run : one.sealed.reversed()) {
@@ -328,7 +333,9 @@ final class LivePeriod {
             template.setAttribute("initialization", folder + TrackLayout.LIVE_MPD_INITIALIZATION);
         }
         TimelineWriter timeline = new TimelineWriter(template);
-        one.runs().filter(run -> withLate || !run.isLate).forEach(run -> timeline.add(run.time, run.duration, run.count));
+        one.runs()
+                .filter(run -> withLate || !run.isLate)
+                .forEach(run -> timeline.add(run.time, run.duration, run.count));
     }
 
     private String folder(Series one) {

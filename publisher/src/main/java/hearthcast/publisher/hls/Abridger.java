@@ -84,7 +84,8 @@ final class Abridger {
             int before = bytes;
             for (int from = bytes, at = bytes; at < playlist.length && segments < count; at++) {
                 if (playlist[at] == '\n') {
-                    PlaylistLine line = new PlaylistLine(0, new String(playlist, from, at - from, UTF_8).replace("\uFEFF", ""));
+                    PlaylistLine line =
+                            new PlaylistLine(0, new String(playlist, from, at - from, UTF_8).replace("\uFEFF", ""));
                     from = at + 1;
                     if (line.isUri()) {
                         add(tags, line);
@@ -156,7 +157,8 @@ final class Abridger {
             int at = rest.indexOf("#" + RANGE + ":");
             return at < 0
                     ? rest
-                    : rest.substring(0, at) + rest.substring(at).replaceFirst("^([^@\\r\\n]*[0-9])(?=\\s*\\n)", "$1@" + rangeEnd);
+                    : rest.substring(0, at)
+                            + rest.substring(at).replaceFirst("^([^@\\r\\n]*[0-9])(?=\\s*\\n)", "$1@" + rangeEnd);
         }
     }
 }

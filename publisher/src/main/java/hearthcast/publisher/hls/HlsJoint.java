@@ -47,8 +47,13 @@ public final class HlsJoint {
 
         /** The later playlist's first segments, as far as the earlier one has them too. */
         List<Shown> shared() {
-            Set<Long> had = before.stream().filter(one -> one.piece != null).map(Shown::mark).collect(Collectors.toSet());
-            return after.stream().takeWhile(one -> one.piece == null || had.contains(one.mark())).toList();
+            Set<Long> had = before.stream()
+                    .filter(one -> one.piece != null)
+                    .map(Shown::mark)
+                    .collect(Collectors.toSet());
+            return after.stream()
+                    .takeWhile(one -> one.piece == null || had.contains(one.mark()))
+                    .toList();
         }
 
         /** Whether one of the earlier playlist's first segments comes after those. */
@@ -95,7 +100,8 @@ public final class HlsJoint {
                 .mapToLong(pair -> Math.max(pair.lastGapEndsMs(), joint.isContinued ? durationMs(pair.shared()) : 0))
                 .max()
                 .orElse(0);
-        if (pairs.stream().noneMatch(pair -> joint.isContinued ? pair.gainsBy(kept(pair, cutMs)) : kept(pair, cutMs) > 0)) {
+        if (pairs.stream()
+                .noneMatch(pair -> joint.isContinued ? pair.gainsBy(kept(pair, cutMs)) : kept(pair, cutMs) > 0)) {
             return Map.of();
         }
         int most = pairs.stream().mapToInt(pair -> kept(pair, cutMs)).max().orElse(0);
@@ -111,7 +117,8 @@ public final class HlsJoint {
             int cut = Math.min(within(pair.after, cutMs), pair.after.size() - 1);
             texts.put(
                     pair.later.path(),
-                    new LiveWindow(title, pair.later.path()).joined(renamed(pair, kept(pair, cutMs)), pair.later, cut, most, breaks));
+                    new LiveWindow(title, pair.later.path())
+                            .joined(renamed(pair, kept(pair, cutMs)), pair.later, cut, most, breaks));
         }
         return texts;
     }
@@ -144,7 +151,9 @@ public final class HlsJoint {
         long atMs = 0;
         for (Shown one : after) {
             atMs += one.durationMs;
-            if (one.piece != null && one.mark() == before.getLast().mark() && atMs <= byClocksMs + (long) APART * one.durationMs) {
+            if (one.piece != null
+                    && one.mark() == before.getLast().mark()
+                    && atMs <= byClocksMs + (long) APART * one.durationMs) {
                 byBytesMs = atMs;
             }
         }

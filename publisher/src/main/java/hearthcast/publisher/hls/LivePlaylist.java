@@ -226,7 +226,9 @@ final class LivePlaylist {
         Unabridged all = unabridged;
         Playlist source = latest;
         try {
-            source = all == null ? source : withoutLinks(PlaylistReader.readRunning(title.source, file.file(), all.content, all.imports));
+            source = all == null
+                    ? source
+                    : withoutLinks(PlaylistReader.readRunning(title.source, file.file(), all.content, all.imports));
         } catch (BadInput _) {
             // Its newest are all that can be had.
         }
@@ -323,7 +325,8 @@ final class LivePlaylist {
     }
 
     private Playlist read(Content content, Map<String, String> imports, boolean mayAbridge) {
-        Abridger.Abridged rest = abridger.abridge(content.bytes(), !mayAbridge ? -1 : title.isLookout ? newestListed : next);
+        Abridger.Abridged rest =
+                abridger.abridge(content.bytes(), !mayAbridge ? -1 : title.isLookout ? newestListed : next);
         if (rest == null) {
             Playlist whole = numbers.checked(HlsPackage.asMedia(file.file(), parse(content, imports)));
             unabridged = null;
@@ -524,7 +527,14 @@ final class LivePlaylist {
             LiveSeams.Seam seam;
             synchronized (window) {
                 seam = window.update(
-                        source, abridged(), tags, taken, restarted, next, added, title.seams.owedBy(path(), from, last, sightedMs));
+                        source,
+                        abridged(),
+                        tags,
+                        taken,
+                        restarted,
+                        next,
+                        added,
+                        title.seams.owedBy(path(), from, last, sightedMs));
                 window.onTaken(from);
                 cameWithEnd = ended && next > last && (cameWithEnd || !taken.isEmpty());
                 edgeNote = taken.isEmpty()

@@ -148,7 +148,9 @@ final class LiveWindow {
         }
 
         Stream<Placed> files() {
-            return Stream.of(state, mapKeys, List.of(uri)).flatMap(List::stream).flatMap(one -> Stream.ofNullable(one.placed));
+            return Stream.of(state, mapKeys, List.of(uri))
+                    .flatMap(List::stream)
+                    .flatMap(one -> Stream.ofNullable(one.placed));
         }
 
         Entry asSeam() {
@@ -433,7 +435,8 @@ final class LiveWindow {
 
     /** Whether nothing that it has is to change or to slide out, as far as can be told. */
     synchronized boolean maySeal() {
-        return title.maySeal() && !hasSlid
+        return title.maySeal()
+                && !hasSlid
                 && !run.isEmpty()
                 && (carried.isEmpty() || keepsCarried)
                 && !showsPromises()
@@ -443,12 +446,14 @@ final class LiveWindow {
 
     /** Seals what it carries, and this run up to the encoder's segment of this number. */
     private void sealBefore(long number) {
-        List<Entry> older = Stream.concat(carried.stream(), run.stream().takeWhile(entry -> entry.sourceSequence < number))
+        List<Entry> older = Stream.concat(
+                        carried.stream(), run.stream().takeWhile(entry -> entry.sourceSequence < number))
                 .toList();
         for (Entry entry : older) {
             if (sequel.landing() > (sealed.isEmpty() ? entry.sequence : sealed.firstSequence())
                     && entry.sequence >= sequel.landing()) {
-                sealedSequel.add(sealedSequel.isEmpty() ? dated(entry, sealedDates).asSeam() : entry);
+                sealedSequel.add(
+                        sealedSequel.isEmpty() ? dated(entry, sealedDates).asSeam() : entry);
             }
             sealed.add(entry);
             sealedDates.add(entry.lines, entry.segment.durationMs());
@@ -496,9 +501,10 @@ final class LiveWindow {
         firstAtTakeover = hasTaken ? firstAtTakeover : first;
         isTakenOver &= first == firstAtTakeover && !(hasTaken && restarted);
         return isTakenOver
-                && sealedMs + Stream.concat(older.stream(), newer.stream())
-                                .mapToLong(entry -> entry.segment.durationMs())
-                                .sum()
+                && sealedMs
+                                + Stream.concat(older.stream(), newer.stream())
+                                        .mapToLong(entry -> entry.segment.durationMs())
+                                        .sum()
                         >= LiveBacklog.MOST_AT_START_MS;
     }
 
@@ -584,7 +590,9 @@ final class LiveWindow {
     /** When the newest segment starts, if the encoder dates this run. */
     @Nullable
     Instant newestDate() {
-        Skipped all = carried.isEmpty() && !run.isEmpty() && !run.getFirst().discontinuous ? sealedDates.copy() : new Skipped();
+        Skipped all = carried.isEmpty() && !run.isEmpty() && !run.getFirst().discontinuous
+                ? sealedDates.copy()
+                : new Skipped();
         for (int i = 0; i < run.size(); i++) {
             all.add(run.get(i).lines, i + 1 < run.size() ? run.get(i).segment.durationMs() : 0);
         }
@@ -703,8 +711,11 @@ final class LiveWindow {
         List<Entry> entries = Stream.concat(carried.stream(), run.stream()).toList();
         IntSummaryStatistics durations =
                 entries.stream().mapToInt(entry -> entry.segment.durationMs()).summaryStatistics();
-        (spliced ? entries.stream().flatMap(Entry::files) : asWritten.stream().flatMap(one -> Stream.ofNullable(one.placed)))
-                .forEach(placed -> title.files.list(placed, sealedMs + durations.getSum() + Math.max(0, durations.getMax())));
+        (spliced
+                        ? entries.stream().flatMap(Entry::files)
+                        : asWritten.stream().flatMap(one -> Stream.ofNullable(one.placed)))
+                .forEach(placed ->
+                        title.files.list(placed, sealedMs + durations.getSum() + Math.max(0, durations.getMax())));
         String end = ended ? "#EXT-X-ENDLIST\n" : "";
         sealed.edit(text -> title.stowage.abridge(path, text));
         sealedSequel.edit(text -> title.stowage.abridge(TitleIndex.SEQUEL_NOTE + path, text));
@@ -785,7 +796,10 @@ final class LiveWindow {
     }
 
     private List<PlaylistLine> header() {
-        return asWritten.stream().map(Listed::line).filter(PlaylistLine::isHeader).toList();
+        return asWritten.stream()
+                .map(Listed::line)
+                .filter(PlaylistLine::isHeader)
+                .toList();
     }
 
     static Listed made(String text) {
@@ -896,8 +910,9 @@ final class LiveWindow {
                     lines.add(new PlaylistLine(0, GAP));
                 }
                 skipped.date(lines);
-                boolean showsDate =
-                        (sealed.isEmpty() && entries.size() < ALL_DATED) || entry.discontinuous || entry.sequence % DATED_EVERY == 0;
+                boolean showsDate = (sealed.isEmpty() && entries.size() < ALL_DATED)
+                        || entry.discontinuous
+                        || entry.sequence % DATED_EVERY == 0;
                 if (entry.date != null && !isDated && showsDate) {
                     Listed date = made("#" + DATE + ":" + WRITTEN.format(entry.date));
                     lines.addFirst(date.line);

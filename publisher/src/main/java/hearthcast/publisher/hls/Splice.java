@@ -49,7 +49,8 @@ final class Splice {
         if (entry.discontinuous()) {
             out.add(made("#EXT-X-DISCONTINUITY"));
         }
-        List<Listed> next = entry.state().stream().map(one -> withIv(one, entry)).toList();
+        List<Listed> next =
+                entry.state().stream().map(one -> withIv(one, entry)).toList();
         changeState(state, next, entry.mapKeys(), out);
         state = next;
         entry.lines().stream()

@@ -299,7 +299,8 @@ public final class LiveFiles {
     }
 
     public synchronized boolean has(String path) {
-        return newestVersions.containsKey(path) || stowed.stream().anyMatch(page -> page.names().mayInclude(path));
+        return newestVersions.containsKey(path)
+                || stowed.stream().anyMatch(page -> page.names().mayInclude(path));
     }
 
     /** Whether a further content under this name would get a version. */
@@ -323,7 +324,8 @@ public final class LiveFiles {
         Set<Long> before = Set.copyOf(lost);
         unstow(page -> !keys.isEmpty()
                 && page.spans().stream()
-                        .anyMatch(span -> LongStream.rangeClosed(span.first(), span.last()).anyMatch(keys::contains)));
+                        .anyMatch(span -> LongStream.rangeClosed(span.first(), span.last())
+                                .anyMatch(keys::contains)));
         edition = listedBy;
         lost.clear();
         lostFiles.clear();
@@ -641,7 +643,8 @@ public final class LiveFiles {
 
     /** Keeps these files only as their page, if they are all sealed media. They are then no longer among the {@link #retained}. */
     public synchronized void stow(Map<String, List<Piece>> files, Supplier<StowedFiles> paging) {
-        if (!files.entrySet().stream().allMatch(file -> file.getValue().stream().allMatch(piece -> mayStow(file.getKey(), piece)))) {
+        if (!files.entrySet().stream()
+                .allMatch(file -> file.getValue().stream().allMatch(piece -> mayStow(file.getKey(), piece)))) {
             return;
         }
         StowedFiles page = paging.get();

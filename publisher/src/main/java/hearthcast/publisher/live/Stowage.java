@@ -35,7 +35,10 @@ public final class Stowage {
                     TitleIndex.pack(TextPage.toFields(text)),
                     text.substring(0, Character.isHighSurrogate(text.charAt(end - 1)) ? end - 1 : end),
                     text.length(),
-                    text.lines().filter(line -> !line.isBlank() && !line.stripLeading().startsWith("#")).count());
+                    text.lines()
+                            .filter(line ->
+                                    !line.isBlank() && !line.stripLeading().startsWith("#"))
+                            .count());
         }
 
         public String text() {
@@ -48,7 +51,8 @@ public final class Stowage {
     }
 
     /** A page of files that {@link LiveFiles} holds in no other form. */
-    public record StowedFiles(String id, byte[] packed, Pages.Names names, boolean sharesFiles, List<Pages.Span> spans) {
+    public record StowedFiles(
+            String id, byte[] packed, Pages.Names names, boolean sharesFiles, List<Pages.Span> spans) {
         public Map<String, List<Piece>> files() {
             try {
                 return FilePage.read(packed);
@@ -74,7 +78,9 @@ public final class Stowage {
         Set<String> marked = marksIn(start);
         String text = start;
         int from = afterLastMark(text);
-        for (StowedText page : pagesOf(manifest).stream().filter(one -> !marked.contains(one.id)).toList()) {
+        for (StowedText page : pagesOf(manifest).stream()
+                .filter(one -> !marked.contains(one.id))
+                .toList()) {
             int at = text.length() - from < page.chars ? -1 : text.indexOf(page.text(), from);
             if (at < 0) {
                 break;
@@ -89,7 +95,10 @@ public final class Stowage {
     /** How many segments the pages have that this text of the manifest marks. */
     public long segmentsMarked(String manifest, String text) {
         Set<String> marked = marksIn(text);
-        return pagesOf(manifest).stream().filter(page -> marked.contains(page.id)).mapToLong(StowedText::segments).sum();
+        return pagesOf(manifest).stream()
+                .filter(page -> marked.contains(page.id))
+                .mapToLong(StowedText::segments)
+                .sum();
     }
 
     /** Undoes {@link #abridge}. */
@@ -100,7 +109,8 @@ public final class Stowage {
                 .matcher(text)
                 .replaceAll(mark -> Matcher.quoteReplacement(
                         byId.containsKey(Pages.idIn(mark))
-                                ? Objects.requireNonNull(byId.get(Pages.idIn(mark))).text()
+                                ? Objects.requireNonNull(byId.get(Pages.idIn(mark)))
+                                        .text()
                                 : mark.group()));
     }
 
@@ -109,6 +119,11 @@ public final class Stowage {
     }
 
     public static int afterLastMark(String text) {
-        return Pages.MARK.matcher(text).results().mapToInt(mark -> mark.end()).max().orElse(0);
+        return Pages.MARK
+                .matcher(text)
+                .results()
+                .mapToInt(mark -> mark.end())
+                .max()
+                .orElse(0);
     }
 }
