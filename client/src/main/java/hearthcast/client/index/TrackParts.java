@@ -49,7 +49,7 @@ public record TrackParts(int targetUs, List<Parted> recent, int nextSegment, int
         return notes(manifests, _ -> 0, byTrack);
     }
 
-    /** @param inPages by a playlist's path, how many of its segments are in pages that its text only marks */
+    /** {@code inPages} says, by a playlist's path, how many of its segments are in pages that its text only marks. */
     public static Map<String, String> notes(
             Map<String, String> manifests, ToLongFunction<String> inPages, Map<Integer, TrackParts> byTrack) {
         Map<String, String> notes = new HashMap<>();

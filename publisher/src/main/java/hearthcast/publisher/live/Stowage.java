@@ -26,7 +26,7 @@ public final class Stowage {
     /** Tells a page's text from its neighbours', so that a gateway has few places to try. */
     private static final int OPENING_CHARS = 96;
 
-    /** @param segments how many it lists, if it is of a playlist */
+    /** A packed page, and how many segments it lists if it is of a playlist. */
     public record StowedText(String id, byte[] packed, String opening, int chars, long segments) {
         public static StowedText of(String id, String text) {
             int end = Math.min(text.length(), OPENING_CHARS);
