@@ -750,7 +750,7 @@ public final class LiveFiles {
         return !unsent.isEmpty();
     }
 
-    /** @param loose as the index names them */
+    /** {@code loose} are as the index names them. */
     public record Retained(Map<String, List<Piece>> loose, List<StowedFiles> stowed) {}
 
     /** Forgets what has been out of the playlists for long enough, and returns the rest. */
