@@ -14,6 +14,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Hoarding: how many slots one home can hold](hoarding.md)
 - [A shard's work at a region's size](region-size.md)
 - [What a decision costs](placement-speed.md)
+- [Polls by datagram](polls-by-datagram.md)
+- [Sound on the picture's grants](sound-on-the-pictures-grants.md)
 - [Batches, the collector and the kernel](kernel-path.md)
 - [Five trade-offs, each built both ways](trade-offs.md)
 - [ISPs: one draw that prefers the asker's own](isps.md)

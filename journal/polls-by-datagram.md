@@ -48,4 +48,4 @@ Two homes, one run each.
 |---|---|
 | Half of the answers lost; datagrams over 1,000 bytes lost | Played bytes were counted exactly, and a new title was found |
 | Schedulers and boxes of 0.6.0 | The same, by HTTP |
-| Every scheduler's TCP port shut | `status` named both after 89 s. It did not within 150 s when no home lent, since only beats then carry the word. |
+| Every scheduler's TCP port shut | `status` named both after 89 s. It did not within 150 s when no home lent, since only beats then carry the word; its own complaint that none lends was set aside. |
