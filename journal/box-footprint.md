@@ -68,3 +68,20 @@ filled the same cores. About 3.5 MB of the heap is still the indexes and signatu
 `tools/homes/run uplink-on-demand` peaks at 142 MB, and at 145 on a busy machine, where a live stream takes 128. The difference is about the 32 s that the gateway reads ahead, 16 MB at 4 Mbps.
 Free ratios of 5 and 10% and a first heap of 16 MiB gave 140.5 MB, for 0.14 cores in place of 0.12, in one run each, and were not kept. So the excess is mostly not garbage.
 Reading less ahead would stall players in a shortage, and holding it on disk would wear the flash with every film. It stays open.
+
+## The script measured too little, and 96 MB is missed
+
+The script published before the origin was ready. And since a box reads one manifest of each title at its start, it deleted the script's empty files, so the cache had 0.1 GB and not 40. Both are mended, and a lost cache is now an error.
+
+On builds of 0.7.0, on a machine with a load of 70 to 150 on 32 cores, over 60 s:
+
+| | Uploads and plays, Mbps | Cores | Peak MB |
+|---|---|--:|--:|
+| As shipped | 19.5 and 4.0 | 0.112 | 136 |
+| The same, but it had copied the film and played from its cache | 19.6 and 0; 19.9 and 0 | 0.099; 0.101 | 139; 138 |
+| Without the processor's AES and SHA instructions | **10.3** and 0.5 | 0.225 | 139 |
+
+The marks are 96 MB and 0.05. Nothing was changed for them. In a run just before the JDK's HTTP client went, classes and their symbols took 53 MB, the JVM's own code 18, arrays of bytes 26, of which reading ahead is 16, and compiled code 5.
+So holding nothing ahead would still leave about 120. A tenth of the 6,600 classes are Jackson's, and a sixth are lambdas. Reaching 96 needs most of those gone too, or another runtime: Android's took 85 in an earlier trial.
+
+**Failed.** `set --fill-mbps 0` was meant to keep the box from copying the film. It still did in two runs of three, probably as a viewer's copies, which pass that budget.

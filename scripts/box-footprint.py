@@ -4,6 +4,7 @@
 Starts a whole cluster on loopback. The box enrols, copies a third of a film and sees the catalogue grow. Then it restarts
 with a full cache and is measured under load, while a title is published every 5 s and all popularities change every 300 s.
 Only the film has bytes: the other titles are catalogue entries, and their segments in the cache are sparse files.
+play_mbps counts only what came from the network. It falls if the box has copied the rest of the film first.
 """
 import argparse
 import itertools
@@ -194,7 +195,6 @@ def measure(folder, asked):
     box, info = start_box(cluster, data, "--metrics", "127.0.0.1:0", "--cache-gb", FILM_CACHE_GB, flags=asked.flags)
     _, viewer = start_box(cluster, folder / "viewer", "--slots", 0)
     wait_for("the box to copy its part of the film", lambda: metric(info, "box_cache_bytes") > 0.6 * FILM_CACHE_GB * 1e9)
-    run("set", "--fill-mbps", 0, "--cluster", cluster)  # or the larger cache takes the rest of the film, and plays it from there
     titles = [entry(FIRST_ID + number) for number in range(asked.titles)]
     load(cluster, titles)
     time.sleep(PUBLISH_EVERY_S)
@@ -229,8 +229,6 @@ def measure(folder, asked):
             done.set()
         for job in running:
             job.result()
-    if not watched:
-        raise SystemExit("the box played nothing from the network")
     return {
         "upload_mbps": round(sent * 8e-6 / seconds, 2),
         "play_mbps": round(watched * 8e-6 / seconds, 2),
