@@ -53,7 +53,7 @@ against 2.2, 2.5 and 3.2 s with 0.4.0. The two that froze had left the automatic
 - **The stream joins the ladder, and does not replace it.** Alone it plays better, as the table shows. But a player would lose its menu, and its way down on weak Wi-Fi or with a small decoder, and then what plays from a web server would not play
   through us. So steering stays too.
 - **ffmpeg is not offered it.** `ffmpeg -c copy` would record a file whose size changes.
-- **Not built:** DASH, which works in browsers; playlists of byte ranges; and putting parameter sets into fMP4 segments, which would serve mpv and VLC.
+- **Not built:** DASH on demand ([live DASH](real-players.md#live-dash-and-ladders-that-do-not-mix) came later); playlists of byte ranges; and putting parameter sets into fMP4 segments, which would serve mpv and VLC.
 
 I had expected `EXT-X-GAP` to work, since the standard's draft asks players to look for another variant, and I had expected any two TS rungs to mix. Both were wrong.
 

@@ -113,14 +113,11 @@ The two changes were not measured apart. Their figures are in [the manual](../do
 **DASH** had shorter runs. In homes that had played before, dash.js was 2.96 s behind and Shaka Player 3.08 s, at a load of 105. In homes that had just booted, four runs at loads of 85 to 260, dash.js began at 4.4 to 5.4 s and Shaka Player at 3.2 to 5.3 s.
 A first MPD cannot wait for the parts as a first playlist does: Shaka Player seems to put its next reload off by as long as the last one took. Both went on through a takeover.
 
-**DASH's parts are off by default.** The freeze below was not seen with whole segments, and an independent tester got two contents under one URI, four times of four, from a source whose whole segment differed from its chunks.
-Ending a chunked answer only once the index confirms it would close the second, but holds each segment's end for the index, and was not tried with players. `--dash-parts` turns them on.
+**DASH's parts were off by default at first,** since dash.js froze in four of six restarts, Shaka Player stood for 20 s on another encoder, and an independent tester got two contents under one URI.
+[All three are mended.](edge-through-faults.md)
 
 **Left.**
 
-- An encoder's restart stops DASH players for 1 to 11 s. In four of six runs a dash.js then went on fetching and showed nothing. It stood at its period's last picture, before a hole of 0.45 s, with all that followed in its buffer.
-  Both players of one home did so, and neither of the other's, so the first suspect is the segment that one gateway's MPD had named and the encoder never finished. A seek by `Latency@max` was a wrong guess: without that it stood too.
-- After a DASH takeover on another encoder, which took 4.4 s, Shaka Player stood for over 20 s. That is not traced. Takeovers of 28 to 30 s before it were the test source's fault, which held a request for a far segment.
 - A standby whose encoder's window begins exactly at the next number has nothing to compare, and takes it for the same run, as it does without parts.
 - With an origin of 0.6.0, and so whole segments, hls.js and Shaka Player were 8.6 and 7.9 s behind.
 - No delta updates; no line with delay or loss, no shortage, and no crowd with stripes were run on real processes this time.

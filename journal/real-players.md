@@ -63,8 +63,31 @@ At 0.2 Mbps the origin's part is 14 KB/s, and it sent about 10, of which a playe
 
 By the arithmetic, 73% of such a share is now packets' payload, where half was.
 
+## Live DASH, and ladders that do not mix
+
+Rungs of 0.4, 1.2 and 3 Mbps in 2 s segments, two dash.js and one Shaka Player, uploads off, and a cap of 2.8 Mbps for 34 s.
+
+| Title | Longest standstill of each | Load |
+|---|---|--:|
+| Whole segments, with an automatic representation beside each upper one | None | 91 |
+| Low latency, with the same | 6.0, 5.2 and 4.6 s | 108 |
+
+No run was made without them. A growing segment has to be finished on its rung, and a player at the edge has 2 s in hand.
+
+- **A twin, not a replacement,** as in HLS, so a rung's URL keeps its bytes. It is copied in the text, since periods may be in pages. Once offered it stays, since players settle on a period's representations.
+- **A wrong first form** found a lower rung's initialisation by its segment's name. An index has two names for it, the source's and the timeline's, so half the time there was none, and all three players reported decoding errors.
+- **A player that had run dry stayed so.** Each segment waited its playing time for the top rung. Halving the wait had been set aside, since under a tiny cap it breaks off the lowest rung's transfer. Now the try is left out, while the player is low and behind the newest segment. Its gain alone was not measured.
+
+**For a ladder that does not mix,** these were read in the players' sources, and none was built:
+
+| Lever | Why not |
+|---|---|
+| A 4xx, or a gap | hls.js moves at once, and shuns that rung until it is reloaded. |
+| A prompt 503, with a highest rate in `CMSD-Dynamic` | Only Shaka Player heeds it, after two failures. |
+| A 503 whose body trickles, so that players give up on it as slow | dash.js would step down. hls.js never breaks off for its lowest level, so that would need a twin as well. It is the likeliest to work. |
+| Listing another rung's segment after a discontinuity | Renditions' counts of discontinuities must agree. |
+
 ## Open
 
-- Players without an automatic stream still stall: DASH, byte ranges, ladders that do not mix, and a low-latency channel's middle rungs. Only a 4xx moves hls.js at once, and it then shuns that rung for good.
-- An automatic stream waits its whole time for the top rung, even with the lowest in hand. So a thin buffer grows slowly, and Shaka, which probes up to three segments, takes 5 to 10 s to start in a shortage.
-  Halving the wait was reasoned about and not built: under a tiny cap it would break off every transfer of the lowest rung.
+- Players without an automatic stream still stall: byte ranges, and ladders that do not mix. So do those at a low-latency edge.
+- Shaka Player, which probes up to three segments, took 5 to 10 s to start in a shortage. That was not measured again.

@@ -84,6 +84,21 @@ The count misses, as it did before on live: a buffer that never recovers makes o
 **Wrong guess.** I took a cohort to stand out if it had twice the others' trouble. With all three faults at once the others were so bad that the title dropped out of the header. Now a far larger share of troubled networks will do too.
 Cohorts overlap, so a title that the bad ISP's homes were watching was named beside it for a while. Nothing here separates the two.
 
+## Before the buffers run dry
+
+An independent trial cut an ISP's lines to 70% of a title's only rung, and nothing showed in 45 s. The figures were true. The box reads 32 s ahead and a player buffers more, so at that rate nobody stalls for minutes. The runs above had begun each fault with a start.
+
+| Sign | Verdict |
+|---|---|
+| The player's buffer shrinks | It does not until the box's own is spent, and it does at a pause. |
+| What the box has read ahead shrinks | It also does, harmlessly, when boxes go and an origin serves just in time. |
+| The viewer's estimate of its line | It keeps the best that it has seen, and forgets slowly. |
+| **A title has been coming without a pause for 6 s, and more slowly than its lowest rung plays** | It is the share of time that the viewer will stall, so it has the same bar. It is read at the dialer, outside the core. |
+
+An ISP that carries a lower rung but not the top still only ranks, as downgraded.
+
+ISPRUN
+
 ## "Rejoining"
 
 For three minutes after uploads were switched on, the header said that boxes were rejoining, also when all were dead, and `status` passed. Now it says only what it knows, that none has come back yet, and after 30 s that there are none.
