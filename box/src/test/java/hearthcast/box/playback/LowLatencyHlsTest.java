@@ -217,7 +217,11 @@ class LowLatencyHlsTest extends PartedStage {
         assertThat(home.text(blocking)).contains("part-2-3-0");
         Thread.sleep(2_000);
 
+        long askedNs = System.nanoTime();
         assertThat(home.text("tv/900.m3u8")).contains("part-2-2-2").doesNotContain("part-2-3-");
+        assertThat(Duration.ofNanos(System.nanoTime() - askedNs))
+                .as("it has waited for a standby")
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(2));
         assertThat(home.text(blocking)).contains("part-2-3-0");
     }
 
