@@ -37,6 +37,9 @@ final class AutoStreams {
                 return new Found.Text(
                         AutoPlaylists.top(document, target.path(), rungs, request.player(), !isAuto), query);
             }
+            if (request.isVlc() && !isAuto && VlcPlaylist.isNeededFor(document)) {
+                return new Found.Text(document.edited(VlcPlaylist::new), query);
+            }
             if (isAuto && title.live() && document.text().contains(Rungs.MAP)) {
                 titles.open(title).mixture().onShown(rungs(title, request));
             }
@@ -89,7 +92,7 @@ final class AutoStreams {
             mixture.onMapAsked(caller);
         }
         Contents last = titles.open(title).lastIndex();
-        if (asked.isAuto() && asked.auto().equals(Target.PLAIN)) {
+        if (asked.isSurelyAuto() && !asked.auto().equals(Target.MP4)) {
             return asked.published();
         } else if (last == null) {
             return asked.isAuto() ? null : asked;
@@ -138,8 +141,8 @@ final class AutoStreams {
         long key = top.playback().key(piece);
         try (Memory.Share room =
                 memory.take(key, piece.length(), request.patience().left())) {
-            boolean hasChoice =
-                    top.pieces().size() == 1 && piece.edition() == Piece.OWN && known.hasChoice(piece.track());
+            boolean isOpening = request.target().auto().equals(Target.OPENING);
+            boolean hasChoice = !isOpening && top.pieces().size() == 1 && piece.edition() == Piece.OWN && known.hasChoice(piece.track());
             Rungs near = hasChoice ? titles.pages().withRungsOf(key, known, request.patience()) : known;
             Fetched best = hasChoice
                     ? top.playback().fetchBest(known.title(), piece, segment -> isListed(near, segment), request, room)
@@ -155,7 +158,7 @@ final class AutoStreams {
             List<Piece> pieces = lower == null
                     ? top.pieces()
                     : Objects.requireNonNull(rungs.index().files().get(lower));
-            List<Piece> map = titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
+            List<Piece> map = isOpening || titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
                     ? initialization(rungs, pieces.getFirst().track(), lower == null ? name : lower, request)
                     : List.of();
             if (map == null) {

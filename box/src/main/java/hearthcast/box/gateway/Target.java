@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param programme the one that a live player tuned in to, or empty
  * @param start the one that the programme had then, or empty
  * @param version which of a live name's contents is meant, or empty
- * @param auto what an automatic stream's playlist says of this URL: {@link #PLAIN}, {@link #MP4}, {@link #OWN_MAP} or nothing
+ * @param auto what an automatic stream's playlist says of this URL: {@link #PLAIN}, {@link #MP4}, {@link #OPENING}, {@link #OWN_MAP} or nothing
  * @param token the viewer's own part of the query, safe to write into a playlist
  * @param waited how long the player has waited for this in earlier requests
  */
@@ -51,6 +51,9 @@ record Target(
 
     /** A segment that brings its rung's initialisation, which no published file does. */
     static final String MP4 = "mp4";
+
+    /** The same, but always of the rung that it names: see {@link VlcPlaylist}. */
+    static final String OPENING = "opening";
 
     /**
      * Gives an automatic stream's map a URL of its own. Its segments leave another rung's initialisation in the decoder, and Shaka
@@ -139,7 +142,7 @@ record Target(
 
     /** Whether it is an automatic stream's by its playlist's word, whatever names the package has. */
     boolean isSurelyAuto() {
-        return isAuto() && (auto.equals(PLAIN) || auto.equals(MP4));
+        return isAuto() && (auto.equals(PLAIN) || auto.equals(MP4) || auto.equals(OPENING));
     }
 
     /** The published file that an automatic stream's URL stands for. */

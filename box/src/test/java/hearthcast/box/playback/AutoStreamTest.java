@@ -83,6 +83,44 @@ class AutoStreamTest {
     }
 
     @Test
+    void vlcGetsItsOwnRungsInitializationAfterADiscontinuity() throws Exception {
+        encode(MP4);
+        for (int rung = 0; rung < 2; rung++) {
+            Path playlist = folder.resolve("v" + rung + "/index.m3u8");
+            String marks = "0.seg\n#EXT-X-DISCONTINUITY\n#EXTINF:1,\n#EXT-X-GAP\nnone.seg\n";
+            Files.writeString(playlist, Files.readString(playlist).replace("0.seg\n", marks));
+        }
+        cluster.publish(folder.resolve("master.m3u8"), "show");
+        cluster.isLate = _ -> true;
+        String[] vlc = {"User-Agent", "VLC/3.0.24"};
+
+        List<String> segments = links("show/v0/index.m3u8", vlc);
+
+        assertThat(cluster.get(segments.get(1), vlc).statusCode()).isEqualTo(204);
+        assertThat(cluster.get(segments.get(2), vlc).body()).isEqualTo(files("v0/init_0.mp4", "v0/1.seg"));
+        assertThat(cluster.get(segments.get(3), vlc).body()).isEqualTo(files("v0/2.seg"));
+        assertThat(cluster.text("show/v0/index.m3u8")).doesNotContain("auto");
+    }
+
+    @Test
+    void andAGapOnlyOnceSomethingFollowsIt() throws Exception {
+        encode("-hls_flags omit_endlist");
+        append("v0/index.m3u8", "#EXT-X-GAP\n#EXTINF:1,\nnone.seg");
+        LiveStream stream = new LiveStream(folder.resolve("v0/index.m3u8"), 60_000, _ -> {});
+        stream.start(cluster, "tv", 1_000_000);
+        stream.poll(cluster, 1_000_000);
+        String playlist = "tv/index.m3u8?hearthcast-programme=" + cluster.current("tv").programme();
+        assertThat(links(playlist, PAGE)).hasSize(SEGMENTS + 1);
+        assertThat(links(playlist, "User-Agent", "VLC/3.0.24")).hasSize(SEGMENTS);
+
+        Files.write(folder.resolve("v0/5.seg"), files("v0/3.seg"));
+        append("v0/index.m3u8", "#EXTINF:1,\n5.seg");
+        stream.poll(cluster, 1_002_000);
+
+        assertThat(links(playlist, "User-Agent", "VLC/3.0.24")).hasSize(SEGMENTS + 2);
+    }
+
+    @Test
     void theFallbackIsNotSaidToHaveIt() throws Exception {
         publish("");
         cluster.fallbacks.put(0, FallbackUrl.parse("https://cdn.example/master.m3u8"));
