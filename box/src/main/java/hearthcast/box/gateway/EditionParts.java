@@ -220,10 +220,7 @@ final class EditionParts {
         if (known != null && known.isEntered()) {
             begun.onEntered();
         }
-        growing.putLast(name.at(0), begun);
-        if (growing.size() > MOST_GROWING) {
-            growing.pollFirstEntry();
-        }
+        remember(name, begun);
         // A player that has paused or fallen behind needs the line for older segments, and the edge only for its
         // playlist.
         Long last = played.get(top(name.track()));
@@ -233,6 +230,20 @@ final class EditionParts {
                         ? Track.partsOf(lowest)
                         : hasChoice ? Track.partsOf(chosen(name.track(), name.segment())) : fixed));
         return begun;
+    }
+
+    /** For an automatic stream's segment that is too old to follow, so that its later parts are known to go with its first. */
+    synchronized void settleOnOwnRung(PartName name) {
+        if (followed(name) == null) {
+            remember(name, GrowingSegment.past(this, name.segment(), Track.partsOf(name.track())));
+        }
+    }
+
+    private void remember(PartName name, GrowingSegment segment) {
+        growing.putLast(name.at(0), segment);
+        if (growing.size() > MOST_GROWING) {
+            growing.pollFirstEntry();
+        }
     }
 
     synchronized @Nullable GrowingSegment followed(PartName name) {

@@ -75,6 +75,13 @@ final class GrowingSegment {
         nextNumber = firstNumber;
     }
 
+    /** One that was over before anybody followed it. */
+    static GrowingSegment past(EditionParts source, int sequence, int partTrack) {
+        GrowingSegment segment = new GrowingSegment(source, sequence, 0, partTrack, partTrack);
+        segment.progress = Progress.NONE;
+        return segment;
+    }
+
     /** A playlist has listed its parts under this media sequence number. */
     void onShown(String playlist, long number) {
         numbers.put(playlist, number);

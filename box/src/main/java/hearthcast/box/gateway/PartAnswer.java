@@ -106,6 +106,9 @@ final class PartAnswer {
     }
 
     private boolean sendPart(Memory.Share room) throws IOException, InterruptedException, Unavailable {
+        if (name.isAuto() && hasLeftRelays()) {
+            parts.settleOnOwnRung(name);
+        }
         Media media = hasLeftRelays() ? null : isPassedOver() ? partAtHand() : part(name, request.patience());
         media = media != null ? media : cutFromWhole(room);
         if (media == null || (name.isAuto() && !isOnKnownRung(media))) {

@@ -114,6 +114,17 @@ class LowLatencyHlsTest extends PartedStage {
     }
 
     @Test
+    void soAreAllThoseOfAnAutomaticStreamThatNobodyFollowedAtTheTime() throws Exception {
+        for (int segment = 3; segment < 10; segment++) {
+            list(segment);
+        }
+        home.text("tv/900.m3u8?_HLS_msn=9");
+
+        assertThat(home.text("tv/hearthcast-auto-part-2-2-0.m4s")).isEqualTo("init aa ");
+        assertThat(home.text("tv/hearthcast-auto-part-2-2-1.m4s")).isEqualTo("900 ");
+    }
+
+    @Test
     void partsCountAsPlayedBytesByWhereTheyCameFromEvenInAWholeSegment() throws Exception {
         long before = home.played.counts().getOrDefault(Count.PEER, 0L);
         home.isCentral = key -> key == partKey(2, 2, HIGH);
