@@ -353,7 +353,7 @@ final class PartAnswer {
         }
         Rungs rungs = rungs();
         boolean isAsked = isSegment && (rung() == name.track() || !rungs.lists(file));
-        String own = isAsked ? file : rungs.nameOf(SegmentKey.of(title.id(), rung(), name.segment()));
+        String own = isAsked ? file : rungs.anyNameOf(SegmentKey.of(title.id(), rung(), name.segment()));
         List<Piece> pieces = own == null ? null : rungs.index().files().get(own);
         if (pieces == null || pieces.size() != 1) {
             return null;
@@ -374,8 +374,8 @@ final class PartAnswer {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         Rungs rungs = rungs();
         long segment = SegmentKey.of(title.id(), rung(), name.segment());
-        String near = rungs.nameOf(segment);
-        near = near != null ? near : rungs.nameOf(SegmentKey.withSequence(segment, name.segment() - 1));
+        String near = rungs.anyNameOf(segment);
+        near = near != null ? near : rungs.anyNameOf(SegmentKey.withSequence(segment, name.segment() - 1));
         String inMpd = Contents.initializationOf(file, rung());
         List<Piece> pieces = inMpd != null
                 ? rungs.index().files().get(inMpd)

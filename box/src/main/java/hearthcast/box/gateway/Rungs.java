@@ -85,11 +85,21 @@ record Rungs(Title title, TitleIndex index) {
     /** The name of the file that is just this segment. One from an earlier publisher was not compared, and has none. */
     @Nullable
     String nameOf(long segment) {
+        return nameOf(segment, false);
+    }
+
+    /** The same, whichever publisher of this edition wrote it. */
+    @Nullable
+    String anyNameOf(long segment) {
+        return nameOf(segment, true);
+    }
+
+    private @Nullable String nameOf(long segment, boolean mayBeAdopted) {
         for (var file : index.files().entrySet()) {
             List<Piece> pieces = file.getValue();
             if (pieces.size() == 1
                     && pieces.getFirst().key(title.id()) == segment
-                    && pieces.getFirst().edition() == Piece.OWN
+                    && (mayBeAdopted || pieces.getFirst().edition() == Piece.OWN)
                     && pieces.getFirst().offset() == 0) {
                 return file.getKey();
             }

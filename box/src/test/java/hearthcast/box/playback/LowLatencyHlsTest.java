@@ -125,6 +125,20 @@ class LowLatencyHlsTest extends PartedStage {
     }
 
     @Test
+    void andThoseFromBeforeATakeover() throws Exception {
+        running.clear();
+        start(encoder, "top.m3u8", true);
+        for (int segment = 3; segment < 9; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+        list(9);
+        home.text("tv/900.m3u8?_HLS_msn=9");
+
+        assertThat(home.text("tv/hearthcast-part-2-2-1.m4s")).isEqualTo("900 ");
+        assertThat(home.text("tv/hearthcast-auto-part-2-2-0.m4s")).isEqualTo("init aa ");
+    }
+
+    @Test
     void partsCountAsPlayedBytesByWhereTheyCameFromEvenInAWholeSegment() throws Exception {
         long before = home.played.counts().getOrDefault(Count.PEER, 0L);
         home.isCentral = key -> key == partKey(2, 2, HIGH);
