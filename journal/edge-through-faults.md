@@ -23,7 +23,7 @@ Ending each lower segment with the top's initialisation would need no state at a
 |---|---|---|---|
 | dash.js froze for good, one of two at the first restart | Dry before a hole of under 1.5 s, it seeks to the next period. The browser holds the seek at the buffer's end, and dash.js looks at a seek that hangs only within 0.3 s of the period's end. | A period before any hole has a duration. | No such freeze in 5 restarts of two players |
 | Shaka Player stood for over 10 s on another encoder | The gateway took a segment for abandoned by its own edition's numbers, and adopted pieces have none. Each retry got the same parts, and a drop after 6 s. | It goes by the name: a later segment or period is listed. | 3.8, 5.4 and 1.0 s |
-| dash.js's picture froze for 11 to 14 s, three of six on another encoder | The unfinished segment left a hole of 0.05 or 0.19 s. The sound ran on over it, so there was no gap left to jump. Why the sound did so is not known. | The publisher puts a run off by up to 0.6 s, so that the hole is none or large. | CLEARANCE |
+| dash.js's picture froze for 11 to 14 s, three of six on another encoder | The unfinished segment left a hole of 0.05 or 0.19 s. The sound ran on over it, so there was no gap left to jump. Why the sound did so is not known. | The publisher puts a run off by up to 0.6 s, so that the hole is none or large. | None of six; 2.0 to 4.8 s |
 | Shaka Player stayed 7 s behind | It counts `Latency@max` from where it should play, so twice the delay meant three times. | Pages get 0.2 s, and a rate of 1.1. | 3.6 to 4.1 s after 18 s; dash.js 5.1 to 5.7 s, and 3.5 s after 38 |
 
 The first guess for dash.js had been the segment that an MPD named and the encoder never finished. That is the third row's cause, and not the first's.
@@ -44,6 +44,11 @@ So the gateway now goes on listing the parts that it showed, and the rest as one
 
 The last row's two changes were not measured apart. With one compiler a segment's upload took 0.4 to 0.9 s, so the first two rows overstate.
 Killed just after a segment's end, they still stall: 2.4 s for Shaka Player, and 9 s for hls.js, of which 6 were a wait for a part that relays had dropped. Such a part is now cut from its segment after 0.3 s.
+
+**Far behind, Shaka Player got 404 for hundreds of parts.** An automatic stream's old segment that nobody had followed had no known rung, so only its first part was served. And after a takeover no adopted segment was found to cut a part from. Each has a test; neither was run again with the player.
+
+**Five minutes** of `tools/low-latency/run hls` were tried twice on this build, and neither met the mark. In the first, at a load of 113, homes that had just booted started 5.9 and 6.2 s behind, and nginx's players 2.9 and 3.1 s.
+The second started at 2.45 and 2.6 s, beside 2.5 and 1.8 s, and did not stall for 170 s. Then a run of tests on the same cores starved everything: the publisher's requests to its source timed out, both homes stood for 13 s, and nginx's players for 1.3 s.
 
 **Not built.** A standby that takes over in mid-segment, and publishes that segment's parts again, would serve that case too. It has about 1.7 s for noticing, adopting, an index and the relays, and a gateway would have to splice two publishers' parts.
 Half a second more hold-back would cost every viewer that, and put slow starts over 3.5 s. Neither player catches up on HLS by default, and no playlist can make it.

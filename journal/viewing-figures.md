@@ -97,7 +97,19 @@ An independent trial cut an ISP's lines to 70% of a title's only rung, and nothi
 
 An ISP that carries a lower rung but not the top still only ranks, as downgraded.
 
-ISPRUN
+Nine hls.js 1.7.5 played a title of 0.5 Mbps in nine homes of three ISPs, for 35 s, and then one ISP's lines fell to 0.35 Mbps. One run, at a load of about 90.
+
+| After the cut | That ISP's shortfall | Stalled or refused |
+|--:|--:|--:|
+| 10 s | 1% | 0 |
+| 20 s | 21% | 0 |
+| 31 to 51 s | 15 to 33% | 0 |
+| 63 s | 41%, and an alarm | 0 |
+
+So it is over the bar of 5% within 20 s, at which `status` and the dashboard's header name an ISP; that sentence was read only at 63 s. The alarm came late since three networks need about 40% of any trouble to be more than chance.
+One home of another ISP, on 0.7 Mbps throughout, showed about 12% for a while, and did stall. No other showed any.
+
+The same run gave each query of the Grafana board to a real Prometheus. All were accepted, and all had series but those of starts and of live, of which there were none just then. **No Grafana has loaded the board:** neither Debian nor the conda-forge mirror at hand has one.
 
 ## "Rejoining"
 

@@ -20,4 +20,19 @@ With fragmented MP4, VLC quit at the discontinuity even without gaps.
 
 **Test.** `LiveAdsTest.anEncoderThatSkipsAFewNumbersKeepsItsOwnInEveryRung`, seen to fail first.
 
-**Left,** by one run of a model tester. VLC still quits at a gap near the start of live fragmented MP4, at an encoder's own gap at the live edge, and at one that has left the playlist before it asks.
+**It still quit** in live fMP4, and at an encoder's own gap at the edge. Those were two other things, as a scripted web server showed, once each, in 32 s of live fMP4:
+
+| Playlist and answer | Frames |
+|---|--:|
+| Nothing amiss | 319 |
+| Three gaps of no duration, listed together with the next segment | 319 |
+| A discontinuity, with or without gaps, or with the map stated again | 143, and quit |
+| The same, with the initialisation before the next segment's bytes | 320 to 327 |
+| A gap that is the last entry for a while, of any duration, answered by 204, a `free` box or the initialisation | 153, and quit |
+| The same gap, listed only once a segment follows it | 298 |
+
+The first guess, that a gap had to take no time, was wrong.
+
+**Fix.** `VlcPlaylist` does the last of each, and the segment gets a URL of its own, so that no name has two contents. `tools/known-issues/fixed/vlc_quits_at_gaps.py` then held, in one run. `AutoStreamTest` has both.
+
+**Left.** A discontinuity in fMP4 that is encrypted or in byte ranges, and a gap that has left the playlist before VLC asks. VLC quits at those from any server.
