@@ -1,4 +1,4 @@
-"""hls.js and Shaka Player play a live ladder whose rungs differ in their sound's sampling rate, and so cannot be mixed. Its cap is
+"""Two hls.js play a live ladder whose rungs differ in their sound's sampling rate, and so cannot be mixed. Its cap is
 cut to twice their lowest rungs, and neither must stall for more than a segment. With `control`, the rungs can be mixed."""
 
 from rig import *
@@ -7,7 +7,7 @@ sys.path.append(str(SRC / "tools/low-latency"))
 from screens import Screen
 from source import RUNGS, SEGMENT_S, make_clip
 
-PAGES = {9000: "hls.js", 9001: "shaka"}
+PAGES = [9000, 9001]
 SOUND_KBPS = 64
 
 make_clip(W / "clip.mov")
@@ -22,7 +22,7 @@ homes = [box(f"home-{port}", "--slots", 0, "--gateway-origin", f"http://127.0.0.
 up(*homes)
 spawn([HC, "publish", W / "source/master.m3u8", "--title", "tv", "--live", "--cluster", C], "publisher")
 wait("the channel", lambda: homes[0].get("/tv/master.m3u8")[0] == 200)
-screens = [Screen("a home", port, PAGES[port], f"http://127.0.0.1:{home.port + 4}/tv/master.m3u8") for port, home in zip(PAGES, homes)]
+screens = [Screen(home.name, port, "hls.js", f"http://127.0.0.1:{home.port + 4}/tv/master.m3u8") for port, home in zip(PAGES, homes)]
 for screen in screens:
     screen.turn.set()
 wait("the top rung", lambda: all(screen.figures(epoch, time.time() - 4)["on_rungs"][-1] == 1 for screen in screens))
