@@ -142,7 +142,10 @@ final class AutoStreams {
         try (Memory.Share room =
                 memory.take(key, piece.length(), request.patience().left())) {
             boolean isOpening = request.target().auto().equals(Target.OPENING);
-            boolean hasChoice = !isOpening && top.pieces().size() == 1 && piece.edition() == Piece.OWN && known.hasChoice(piece.track());
+            boolean hasChoice = !isOpening
+                    && top.pieces().size() == 1
+                    && piece.edition() == Piece.OWN
+                    && known.hasChoice(piece.track());
             Rungs near = hasChoice ? titles.pages().withRungsOf(key, known, request.patience()) : known;
             Fetched best = hasChoice
                     ? top.playback().fetchBest(known.title(), piece, segment -> isListed(near, segment), request, room)
@@ -158,7 +161,8 @@ final class AutoStreams {
             List<Piece> pieces = lower == null
                     ? top.pieces()
                     : Objects.requireNonNull(rungs.index().files().get(lower));
-            List<Piece> map = isOpening || titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
+            List<Piece> map = isOpening
+                            || titles.open(known.title()).mixture().needsInitialization(piece, hasChoice, lower != null)
                     ? initialization(rungs, pieces.getFirst().track(), lower == null ? name : lower, request)
                     : List.of();
             if (map == null) {

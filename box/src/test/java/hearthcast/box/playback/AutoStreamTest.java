@@ -109,7 +109,8 @@ class AutoStreamTest {
         LiveStream stream = new LiveStream(folder.resolve("v0/index.m3u8"), 60_000, _ -> {});
         stream.start(cluster, "tv", 1_000_000);
         stream.poll(cluster, 1_000_000);
-        String playlist = "tv/index.m3u8?hearthcast-programme=" + cluster.current("tv").programme();
+        String playlist =
+                "tv/index.m3u8?hearthcast-programme=" + cluster.current("tv").programme();
         assertThat(links(playlist, PAGE)).hasSize(SEGMENTS + 1);
         assertThat(links(playlist, "User-Agent", "VLC/3.0.24")).hasSize(SEGMENTS);
 
