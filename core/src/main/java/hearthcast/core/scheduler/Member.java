@@ -5,13 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
-final class Member {
+final class Member extends Candidates {
 
     final long id;
     final int index;
 
     // Registry
-    final Candidates candidates = new Candidates();
+    final Candidates candidates = this;
+    long key0;
+    long key1;
     int epoch;
     long term;
     long joinStampUs;
