@@ -12,7 +12,7 @@ import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.Fields;
 
 /** How a home can be reached: where its datagrams come from, and what it says about its router and other addresses. */
-sealed class Candidates permits Member {
+final class Candidates {
     /** How many kinds {@link #kind} tells apart. */
     static final int KINDS = 8;
 
@@ -100,10 +100,6 @@ sealed class Candidates permits Member {
         long lan = Address.of(ip, claimed.port());
         boolean isPrivate = ip >>> 24 == 10 || ip >>> 20 == 0xac1 || ip >>> 16 == 0xc0a8 || isCarriers(ip);
         return isPrivate || lan == sender ? lan : 0;
-    }
-
-    long peekLine() {
-        return address + ipv6Low + routerTag + (locality == Locality.UNLISTED ? 0 : 1);
     }
 
     /** The router's kind, and whether the home has IPv6. */

@@ -5,15 +5,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
-final class Member extends Candidates {
+final class Member {
 
     final long id;
     final int index;
 
     // Registry
-    final Candidates candidates = this;
-    long key0;
-    long key1;
+    final Candidates candidates = new Candidates();
     int epoch;
     long term;
     long joinStampUs;

@@ -215,8 +215,14 @@ final class Roster {
         for (int at = from; at < end; at++) {
             int index = Math.max(0, indexes[at]);
             Member box = byIndex[index];
-            read += marks[index] + rooms[index] + dueUs[index];
-            read += box == null ? 0 : box.peekLine() + box.id + box.clockLeadUs + box.porter + box.uncounted + box.fillingUntilUs + box.key0 + box.stalledUs + box.slots + box.nextGrant + box.relays + (box.left ? 1 : 0) + (box.isp == null ? 1 : 0);
+            read += marks[index]
+                    + rooms[index]
+                    + dueUs[index]
+                    + (box == null ? 0 : box.id + box.heardUs + box.fillingUntilUs + box.slots + box.relays);
+        }
+        for (int at = from; at < end; at++) {
+            Member box = byIndex[Math.max(0, indexes[at])];
+            read += box == null ? 0 : box.candidates.address;
         }
         return read;
     }
