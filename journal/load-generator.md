@@ -57,3 +57,6 @@ load runs for a run's length unscored, which `--cold` skips. `--overload` multip
 
 `wrong` counts grants and passes with a bad MAC, key or mint, and grants for another run, on a pair that cannot connect, or on a box that has another address or term,
 neither shelves the run nor was told to carry it, has had that number before, or could take the grant too late. Each datagram that the generator dropped excuses one missing order; `unordered` counts them all.
+
+Since 0.7.0, `homes` also has [separate sound, a live index's own pool and look-ups](placement-speed.md#with-sound-and-look-ups-in-070), and 0.02 probes for each live request. A request counts once all its pools have sources.
+Boxes take each [porter](porters.md) that they are offered without lodging, and 1% of tips go back to the shard. A porter that is not open, or a veil that its box would not take, is `wrong`.

@@ -201,3 +201,54 @@ That took turns with a build of 0.5.0 from before subscribed relays, whose figur
 worker, 135,000 to 157,000 with 2 peers and 111,000 to 144,000 with 30; and a lease script in Redis, 24,000 to 44,000. So a scheduler places about half as many requests as opentracker
 answers, where the goal is twice as many, and a twentieth as many asks. Over half of its CPU is the kernel's. Unlike a tracker, it sends notices that open
 routers, and serves the directory over HTTP. The journal has every run, [on one shard](placement-speed.md#with-probes-announcements-and-polls) and [on four schedulers](placement-speed.md#after-pools).
+
+## With sound and look-ups, in 0.7.0
+
+**The mix still flattered us.** Real boxes with scripted players were counted by tcpdump for 256 s, without routers: two homes for each kind of film, and five on a channel.
+
+| Asks a request | Real boxes | The old mix | Now |
+|---|--:|--:|--:|
+| On demand, sound in the picture's segments | 0.062 | 0.09 | |
+| On demand, separate sound | 0.125 | 0.09 | 0.15 |
+| Live, with a pool each for picture, sound and index | 0.169 | 0.13 | 0.18 |
+
+The mix adds the simulator's top-ups and changes of title. It now also looks up each title that starts, and has its other 200 channels in the catalogue. Boxes' look-ups for what they are told to copy are still left out.
+"0.6.0" below is that release with the same change to its generator, from "Put separate sound, live indexes and look-ups in the homes mix".
+
+**Each change alone,** at 40,000 a second, in four rounds side by side. All have polls by datagram, and separate pools for sound.
+
+| Build | Thousands per CPU-second | Gain in each round |
+|---|---|---|
+| Notices, and reads every 2 ms | 55; 59; 65; 75 | |
+| [Porters](porters.md) | 72; 80; 82; 94 | 25 to 36% |
+| And reads every 5 ms | 73; 83; 85; 103 | 2 to 10% |
+| That, with "Keep SipHash's state in registers" | 66; 81; 87; 99 | −10 to 2%: removed |
+| That, with "Keep a box, its line and its key in one row" instead | 69; 75; 88; 98 | −10 to 3%: removed |
+
+The last made one object of a box and its addresses, fetched all of it ahead, and kept the box's key. Rows in primitive arrays were not built: the profile gives all misses on boxes' records about 0.6 µs of 8.5.
+We expected a third off signing from registers, since a round seemed to take 6 ns where the processor allows 2. Neither change could show a gain under about 5% here.
+
+**Against 0.6.0 and opentracker,** in turn, with every run. The new build has [sound on the picture's grants](../docs/architecture.md). Its three loads ran at once, on cores of their own, so it had busier neighbours. opentracker ran beside each, with 2 peers and with 30.
+
+| | Thousands per CPU-second | p99.9, ms | Datagrams in; out | opentracker |
+|---|---|---|---|---|
+| 0.6.0, 30,000 a second | 34; 54; 48 | 51 requests undecided; 6; 11 | 0.46; 1.13 | 126; 151; 150 and 124; 154; 138 |
+| 0.7.0, 30,000 | 86; 92; 102 | 16; 12; 10 | 0.45; 0.38 | 136; 158; 125 and 115; 124; 118 |
+| 0.7.0, 80,000 | 107; 126; 134 | [193; 195](standing-queues.md); 17 | 0.44; 0.36 | The same |
+
+**The mark is missed.** Held runs made 0.58 to 1.07 times opentracker's replies with 2 peers, and twice needs about 3.6 µs a request.
+
+**Where it goes, and the roofline.** One profile on a busy Xeon, at 80,000 a second and with separate pools for sound. The floors are arithmetic, from a C loop's 1.9 µs a batched send and 0.33 a receive, 2 ns a round of SipHash, and 9 ns an overlapped miss.
+
+| µs a request | Measured | Floor |
+|---|--:|--:|
+| The kernel: 0.50 datagrams in, 0.37 out | 2.0 | 0.9 |
+| Choosing boxes | 1.7 | 0.2 |
+| Polls, look-ups and reports | 1.5 | 0.1 |
+| Signing, sealing and writing answers | 1.4 | 0.4 |
+| Beats, reviews, prefetching and the rest of the shard | 1.6 | 0.2 |
+| Ticks | 0.3 | |
+| Collector, compilers and other threads | 1.0 | |
+| All | 9.5 | 1.8 |
+
+So the kernel is no longer most of it, and the floor lies under the mark. But no piece is over a fifth, and reaching it means rewriting all of them.
