@@ -34,7 +34,7 @@ One shard at 40,000 requests a second, with polls by datagram, separate pools fo
 That is 25 to 36% in each round. The generator checks each veil and hands back the 1% of tips that the simulator does, but it sends nothing between homes.
 
 **The cost that moves to homes,** by arithmetic from those counts, with one box in twenty open. A viewer sends 100 bytes for each grant. A ward sends 43 bytes every 24 s and gets 35.
-A porter has 18 wards on average, so it takes in and sends about 3.5 datagrams a second, or 3 kbps each way with headers. Its bounds are 64 wards and 250 tips a second. All homes together send three times the datagrams that shards are spared, or a little less. A box's CPU was not measured.
+A porter has 18 wards on average, so it takes in and sends about 3.5 datagrams a second, or 3 kbps each way with headers. Its bounds are 64 wards and 250 tips a second. All homes together send two and a half times the datagrams that shards are spared. A box's CPU was not measured.
 
 ## In the simulator
 
@@ -54,7 +54,7 @@ Each cell has one figure for each seed, from 71 on. **No run refused anything,**
 | walled | 0; 0 | 702; 702 | 1,148; 1,253 | 3.70; 3.60 |
 | | 0; 0 | 673; 673 | 1,205; 1,304 | 3.72; 3.66 |
 
-Median starts are no later: 8 of 12 pairs are sooner. **The slowest hundredth may be:** 8 of 12 pairs are later, by 4% in the mean, and by 19 and 25% in two of `homes-match`'s three. Seeds differ by nearly as much, and these runs cannot settle it.
+Median starts are no later: 8 of 12 pairs are sooner. **The slowest hundredth may be:** 8 of 12 pairs are later, by 5% in the mean, and by 19 and 25% in two of `homes-match`'s three. Seeds differ by nearly as much, and these runs cannot settle it.
 Small shards hear beats far more often, so they save a smaller share than large ones.
 
 **Tips for everyone lost.** With starts by tip too, `homes-match` sent 1.04 datagrams a request and started sooner, but downgraded 2,177, in one run. So a viewer with no box yet gets notices, unless the shard is behind.
