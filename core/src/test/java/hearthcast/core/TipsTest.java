@@ -66,6 +66,17 @@ class TipsTest {
         assertThat(porter.counters().get(HomeCounter.TIPS_PASSED)).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAskForMoreOfARunsBoxesGetsNoticesIfItIsUrgent(boolean isUrgent) {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+
+        new Puppet(stage, 51).ask(SEGMENT, ask -> ask.tips((short) 1).connected((short) 1).flags().urgent(isUrgent));
+        stage.runMs(5);
+
+        assertThat(count(isUrgent ? ShardCounter.NOTICES : ShardCounter.TIPS)).isOne();
+    }
+
     @Test
     void aDeadPorterCostsNoSegmentAndIsReplaced() {
         start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);

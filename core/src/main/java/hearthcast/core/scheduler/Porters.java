@@ -55,11 +55,11 @@ final class Porters {
     }
 
     /**
-     * Whether this ask's notices are left to its home. A tip takes a round trip between homes longer, so a viewer that has no box yet
-     * or plays parts is spared that, unless the shard's own queue is longer still.
+     * Whether this ask's notices are left to its home. A tip takes a round trip between homes longer, so an urgent ask is spared
+     * that, unless the shard's own queue is longer still. A channel's asks are all urgent, but one that has relays can wait.
      */
     static boolean suit(Question ask, Reel reel, boolean isBehind) {
-        return ask.carriesTips && (!ask.urgent || isBehind || (ask.connected > 0 && !reel.isOfParts()));
+        return ask.carriesTips && (!ask.urgent || isBehind || (ask.connected > 0 && reel.isLive() && !reel.isOfParts()));
     }
 
     /** Returns whether the next notice that could be a tip is one. */
