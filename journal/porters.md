@@ -57,7 +57,18 @@ Each cell has one figure for each seed, from 71 on. **No run refused anything,**
 Median starts are no later: 8 of 12 pairs are sooner. **The slowest hundredth may be:** 8 of 12 pairs are later, by 5% in the mean, and by 19 and 25% in two of `homes-match`'s three. Seeds differ by nearly as much, and these runs cannot settle it.
 Small shards hear beats far more often, so they save a smaller share than large ones.
 
-**Tips for everyone lost.** With starts by tip too, `homes-match` sent 1.04 datagrams a request and started sooner, but downgraded 2,177, in one run. So a viewer with no box yet gets notices, unless the shard is behind.
+**So the rule was narrowed:** an urgent ask for a run gets notices even if it has boxes, since a start's second ask is such a one. The benchmark sends none of those. Again nothing was refused. These are means; `homes-outage` was not run again.
+
+| Notices; the final rule | Seeds | Downgraded | First segment, p50 | p99 | Datagrams |
+|---|--:|---|---|---|---|
+| homes-match | 9 | 1,090 (one seed had 2,700); 826 | 359; 365 | 1,329; 1,346 | 1.59; 1.33 |
+| homes-nine-pm | 1 | 7; 7 | 797; 763 | 2,374; 2,230 | 1.66; 1.36 |
+| opening-night | 2 | 225; 92 | 659; 670 | 1,205; 1,204 | 5.02; 4.47 |
+| walled | 2 | 0; 0 | 702; 701 | 1,201; 1,247 | 3.65; 3.68 |
+
+The slowest hundredth is now level. `homes-match`'s median start is 6 ms later, in seven seeds of nine, perhaps since a shard that is behind leaves a crowd's starts to tips. We kept that, for the room that it gives the shard.
+
+**Tips for every start** made `homes-match` send 1.04 datagrams a request and start in 199 ms, but downgrade 2,177. That is one run, and notices had as bad a seed, so it deserves another try.
 The switch between five such rules is in "Let viewers carry notices to boxes through porters".
 
 **A tip that comes back costs two datagrams.** In `walled` half of all pairs cannot connect, three tips in four came back, and datagrams rose from 3.70 to 3.94. Hence the credit: a tip earns 1, a return costs 3, and without credit one grant in 16 is tried.
