@@ -228,7 +228,7 @@ The mix adds the simulator's top-ups and changes of title. It now also looks up 
 The last made one object of a box and its addresses, fetched all of it ahead, and kept the box's key. Rows in primitive arrays were not built: the profile gives all misses on boxes' records about 0.6 µs of 8.5.
 We expected a third off signing from registers, since a round seemed to take 6 ns where the processor allows 2. Neither change could show a gain under about 5% here.
 
-**Against 0.6.0 and opentracker,** in turn, with every run. The new build has [sound on the picture's grants](../docs/architecture.md). Its three loads ran at once, on cores of their own, so it had busier neighbours. opentracker ran beside each, with 2 peers and with 30.
+**Against 0.6.0 and opentracker,** in turn, with every run. The new build has sound on the picture's grants. Its three loads ran at once, on cores of their own, so it had busier neighbours. opentracker ran beside each, with 2 peers and with 30.
 
 | | Thousands per CPU-second | p99.9, ms | Datagrams in; out | opentracker |
 |---|---|---|---|---|

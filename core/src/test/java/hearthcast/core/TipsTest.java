@@ -71,7 +71,10 @@ class TipsTest {
     void anAskForMoreOfARunsBoxesGetsNoticesIfItIsUrgent(boolean isUrgent) {
         start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
 
-        new Puppet(stage, 51).ask(SEGMENT, ask -> ask.tips((short) 1).connected((short) 1).flags().urgent(isUrgent));
+        new Puppet(stage, 51)
+                .ask(
+                        SEGMENT,
+                        ask -> ask.tips((short) 1).connected((short) 1).flags().urgent(isUrgent));
         stage.runMs(5);
 
         assertThat(count(isUrgent ? ShardCounter.NOTICES : ShardCounter.TIPS)).isOne();

@@ -59,7 +59,8 @@ final class Porters {
      * that, unless the shard's own queue is longer still. A channel's asks are all urgent, but one that has relays can wait.
      */
     static boolean suit(Question ask, Reel reel, boolean isBehind) {
-        return ask.carriesTips && (!ask.urgent || isBehind || (ask.connected > 0 && reel.isLive() && !reel.isOfParts()));
+        return ask.carriesTips
+                && (!ask.urgent || isBehind || (ask.connected > 0 && reel.isLive() && !reel.isOfParts()));
     }
 
     /** Returns whether the next notice that could be a tip is one. */
