@@ -108,6 +108,23 @@ hashes 7 to 9%, Ed25519 5 to 6%, loops and sockets 4 to 5%. G1 with huge pages t
 Nearly all of it is paid for each datagram, and by arithmetic a shrunken transfer has an acknowledgement for nearly every packet. Halving the cost
 takes fewer datagrams, which is the peer path's affair, and was not done.
 
+## 0.7.0, and the roofline
+
+One run each, on one core of a saturated machine, in µs of CPU for a cached transfer. The floor is the cipher, at 37 µs for 200 KB, and the kernel. At 20 KB the kernel's part is from today's profile;
+above that it is the earlier finding that `send` takes half at 200 KB, scaled by size.
+
+| Size | The origin | nginx | The floor | Times nginx: now, and at the floor | Cold, now |
+|---|--:|--:|--:|--:|--:|
+| 20 KB | 67 | 61 | 26 | 0.92; 2.4 | 0.81 |
+| 200 KB | 183 | 256 | 128 | 1.40; 2.0 | 0.98 |
+| 2 MB | 1,842 | 2,160 | 1,280 | 1.17; 1.7 | 0.76 |
+
+So twice nginx needs a `send` that does not copy, at the sizes that carry the bytes. At 20 KB the profile is flat: `send` 22%, the rest of the kernel 11%, sealing 17%, checking the ticket and making keys 10%, and 39% in small pieces.
+That leaves out the compiler, which still took 38% of the process 25 s after its start. The profiled run had a cap close to its rate, so many pieces waited for the pacer.
+**Nothing was made faster.** The worst gap is cold files, which cost half as much again as cached ones at both larger sizes: they pass another thread, and are copied twice on their way in.
+
+Offered 50,000 a second of 20 KB, ten times the row's rate, the one core finished almost none in time. That was not traced. Shards' [turns](turns.md) should keep such a load from it, but the benchmark's homes take none.
+
 ## Details, as of 0.6.0
 
 A thousand homes keep their connections, and fetch files by Zipf over loopback. nginx 1.22 serves the same files by TLS 1.3 with OpenSSL 3.0,

@@ -33,12 +33,60 @@ Figures are refused / downgraded per 100,000, on one seed each.
 Behind the long queue the crowd is lost for good from the moment that half the boxes leave, just as in the drill of half a region. A link that drops what it cannot carry was never flooded at this size.
 `peak_origin_bids_per_request` does not show a flood: it was 0.12 in the flooded run and 0.14 with turns, since it counts tickets, and a flooded origin gets none.
 
+## On real processes
+
+`flooded_link_never_drains` is **small** as a drill, with the origin behind `tbf` at 300 kbit/s each way and a queue of 56 s. It scores from 30 s after the pause, and 96,081 is the whole crowd. One run each, on a saturated machine.
+
+| Each step on top of the last | The queue from the origin, s | Refused |
+|---|---|--:|
+| Before | 56, to the end | 96,081 |
+| Turns, from 1,000 a second down to 62; roots need none | 56 | 96,081 |
+| Roots bid once a second at a silent origin | 14, draining slowly | 96,081 |
+| Turns from 250 down to 16, by the turnstile's own timing | 0.2 to 1.6 | 96,081 |
+| Roots wait 3 s | 1 to 4.4 | 91,237 |
+| Roots take turns | 0.2 to 0.5 | 96,081 |
+| **No piece under 256 bytes** | 0, from 10 s after the pause | **0**, from 5 s after it |
+
+The last step was not run without the others, nor was the roots' patience taken out again.
+
+## What it costs
+
+The README's eight scenarios refused nothing on seed 11, with the first version. Seven of them, all but the calm one, refused nothing on seed 12 with roots taking turns, and neither did `six-matches` or a tenth of `homes-schedulers-fail`. On seed 11, before and with the first version:
+
+| | Downgraded | Shards' datagrams a request | Peak bids a request | Median start, ms |
+|---|--:|--:|--:|--:|
+| `homes-evening` | 286; 302 | 1.97; 2.12 | 0.25; 0.24 | 710; 711 |
+| `town-final` | 0; 0 | 1.24; 1.24 | 0.18; 0.19 | 531; 532 |
+| `homes-match` | 1,202; 1,236 | 1.56; 1.58 | 1.09; 1.01 | 318; 313 |
+| `homes-outage` | 249; 270 | 3.51; 3.52 | 0.92; 0.95 | 664; 707 |
+| `town-blackout` | 4,014; 3,932 | 1.65; 1.92 | 0.74; 0.67 | 609; 577 |
+| `homes-bedtime` | 6,714; 7,341 | 3.14; 3.82 | 0.45; 0.54 | 408; 403 |
+| `opening-night` | 50; 39 | 3.69; 3.77 | 0.69; 0.55 | 574; 562 |
+
+`Rebuffs` is gone, with both of its rests. A small fleet therefore bids more often than it did, within what its origin says that it can afford. Each download's own rest after a refusal stays, since it now spaces knocks too; no run was made without it.
+
+## What is not bounded
+
+- Homes of 0.6.0 take no turns, and nothing makes a dishonest home take any.
+- Datagrams from homes to origins: a probe for a live edge that no shard knows, a root's ask for it, and a box's greeting to time its own queue.
+- Standing turns while shards are silent. The first homes of a mass start are told a short spacing, and keep it until they next hear from a shard, so the sum grows with the logarithm of the homes.
+- Once an origin is past about 8,000 homes, a home may wait longer than a request for its first standing turn if every shard is dead. It used to bid at once.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `FloodedOriginTest` | It bounded bids for each request, which grows with the homes. It now bounds them by what the origin says, for 40 and 160 homes. For a crowd of 40 that allows more than before. |
+| `MeritTest`: a viewer that origins keep turning away | Removed with its rest. The `full` case of `FloodedOriginTest` takes its place. |
+| `PlacementUnderCapTest`: what a shard of 0.6.0 tells | 120 homes for 200. Longer answers and knocks took it to the ceiling of half the share, which hid the doubling that it checks. |
+
 ## Wrong guesses
 
 | Guess | What happened |
 |---|---|
 | 1,000 turns a second are safe on any link, and a sixteenth of that is little | r128 stayed flooded. A dial that is given up behind a long queue also costs more than it seems: the origin's kernel repeats its half of the handshake, and each repeat gets a reset. Turns now open at a sixteenth of what the origin says, and fall to 16. |
 | The shard's own measure of a late poll will do | It takes any trip for the route's own if its socket is empty, so on real processes no queue under 1.5 s was seen. Turns keep their own quickest trip. |
-| **Roots are few, and need no turns** | They may take 40% of the cap, which is some 6,000 for a region, and there is no limit while a shard hears no origin. That fits the 3,000 to 4,000 tickets a second of the drill's settled crowd. Exempt roots kept a real link full, even at one bid a second each. They now take turns, ahead of all others. |
+| **Roots are few, and need no turns** | They may take 40% of the cap, which could be 6,000 for a region, and there is no limit while a shard hears no origin. With exempt roots a real link stayed full, even at one bid a second each. They now take turns, ahead of all others. |
 | A short queue is enough | Behind a link that is thinner than the cap, those who are served keep its queue as long as their own patience. Roots gave up as soon as they did. They now wait 3 s, once all origins have been silent. |
+| Once bids are bounded, the link drains | It stayed full at 16 bids a second. A capture showed 15 packets for each transfer: behind a full link every socket holds bytes back, and the pacer shrinks its pieces with the number of those. A piece now has at least 256 bytes. Shrinking makes this come far sooner, since the burst is shrunk and manifests are not. |
 | One home's word that it got no answer is a sign | Among thousands, one has always lost a packet, and a shard's own queue makes its polls late. It now takes a quarter of the turns. That is from reading. |

@@ -76,7 +76,7 @@ and the crowd joined, with under 0.6% of all requests refused. That run also had
 
 **It is not cured.** The origin took 3,000 to 4,000 tickets a second from the settled crowd, and when half the boxes left its link was flooded again, for good. Who dialled then was not recorded. By the test, roots and their children still dial
 seven times a second each, and a film's viewer five times a request. The test network makes it worse: those machines went on sending for 90 s after the last home had stopped dialling, so the tunnel must queue what a real link would drop.
-**What stands in the way** is that a home decides alone to dial, and a refusal costs the origin a connection. A bid by datagram, or passes that shards ration, would bound it. Neither was tried.
+**What stands in the way** is that a home decides alone to dial, and a refusal costs the origin a connection. A bid by datagram, or passes that shards ration, would bound it. [Turns](turns.md) have since replaced those rests.
 
 ## What a request costs
 
