@@ -27,8 +27,8 @@ Figures are refused / downgraded per 100,000, on one seed each.
 | | Before | With turns |
 |---|--:|--:|
 | r128, behind a queue of 100 ms | 0 / 1,001 | Not run |
-| r128, behind a queue of 60 s | **7,164** / 682 | **2.5** / 1,777 |
-| small, behind a queue of 60 s, with the pause itself | 74,151 / 758 | 1,099 / 16,676 |
+| r128, behind a queue of 60 s | **7,164** / 682 | **2.9** / 1,684 |
+| small, behind a queue of 60 s, with the pause itself | 74,151 / 758 | 1,099 / 16,676, before roots took turns; 0 / 7,862 after, on another seed |
 
 Behind the long queue the crowd is lost for good from the moment that half the boxes leave, just as in the drill of half a region. A link that drops what it cannot carry was never flooded at this size.
 `peak_origin_bids_per_request` does not show a flood: it was 0.12 in the flooded run and 0.14 with turns, since it counts tickets, and a flooded origin gets none.

@@ -31,6 +31,9 @@ were refused with three origins, before that last change, and a third, a third a
 Twice, with three origins, 2 to 3% were refused before any fault. `emptied_origin_leaves_backlog` shows it.
 A later build refused 13 of 240. The script's viewers ask at eight times the speed of play, and an origin believes their urgency up to three times. At the speed of play, 3 of 120 were refused. That is one run each, so it does not settle the cause. No fix has been tried.
 
+**It no longer shows in 0.7.0.** With [turns](../turns.md), four runs refused 3, 2, 0 and 0 of 240, and one run of 89be61a6, before them, refused 0. So turns are not the cure, and which change was is not known.
+A model of the same viewers on the test stage recovered within 2 s of the share's return. The script is unchanged, and is now among the fixed ones.
+
 **Also fixed.** `apply --stopped` was ignored if the retired origin held nothing, though the word lets other shares move. That is from reading.
 
 **Tests.** In `LeasedCapTest`: `addedOriginsLeaveTheCapToTheFirstUntilTheyTakeRequests`, `oneOfTwoThatStoodBackGetsItsHalfThoughTheOtherIsCutOffWithIt`, and the seeded

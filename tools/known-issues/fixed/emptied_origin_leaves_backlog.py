@@ -1,5 +1,5 @@
 """One of two origins returns with an empty disk, while viewers need 80% of the cap. The other soon has and sends all of the cap, but
-viewers are refused for a minute more. With `control` no origin is emptied. Takes 3 minutes."""
+viewers were refused for a minute more. With `control` no origin is emptied. Takes 3 minutes."""
 from cap_lib import *
 
 CAP, SIZE, HOMES = 24, 200_000, 6
