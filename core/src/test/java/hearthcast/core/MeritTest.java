@@ -15,6 +15,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.core.catalog.WideLine;
 import hearthcast.core.origin.Origin;
 import hearthcast.protocol.HomeCounter;
+import hearthcast.protocol.auth.Pass;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
 import hearthcast.protocol.message.AskDecoder;
@@ -51,6 +52,18 @@ class MeritTest {
         assertThat(origin.level(box.centralTicket(SEGMENT, Rank.SOON, 60_000_000)))
                 .isLessThan(viewersTry);
         assertThat(origin.level(box.centralTicket(SEGMENT, Rank.COPY, 0))).isGreaterThan(viewersTry);
+    }
+
+    @Test
+    void eachRegionsFirstCopyOfADearRungThatACrowdAwaitsGoesAheadOfItsViewers() {
+        start(MeritTest::oneRung, 1);
+        int viewers = origin.level(viewer(SEGMENT).centralTicket(SEGMENT, Rank.RESCUE, 0));
+        Puppet box = copier(1, SEGMENT);
+        box.bidAtOrigin(SEGMENT, Rank.RESCUE).upload.end(Proof.NONE);
+        assertThat(origin.level(box.centralTicket(SEGMENT, Rank.RESCUE, 0))).isLessThan(viewers);
+
+        box.pass = new Pass(box.pass.holder(), 0, Pass.ofCopy(1, 0, true), box.pass.expiresUs());
+        assertThat(origin.level(box.centralTicket(SEGMENT, Rank.RESCUE, 0))).isGreaterThan(viewers);
     }
 
     @Test
