@@ -69,6 +69,19 @@ from relays that held nothing. Most of those had been ordered by that very ask. 
 A third of `crowd-close` gave 0 / 19,949 with it and 0 / 20,210 without. Its joiners start low for another reason: no viewer has yet told the shard its line. Only viewers on demand do, and that scenario has none.
 A second ask from every joiner would mend it, at the moment when shards have least to spare, so it was not built.
 
+## Where it ended
+
+Seeds from 9301. These have the other changes of the same day too.
+
+| | Before, on other seeds | Now, by seed | Mark | First segment, p50 and p99 in ms | Clean viewings | Switches a minute |
+|---|--:|---|--:|--:|--:|--:|
+| `six-matches` | 49 / 10,626 | 5 / 656; 0 / 399; 0 / 717; 5 / 2,435 | 5 / 4,000 | 954; 2,010 | 0.999 | 0.07 |
+| `homes-match` | 0 / 1,045 | 0 / 625, 673, 570 | 0 / 700 | 394; 1,377 | 1 | 0.15 |
+| `crowd-close` | 0 / 15,803 | 2.5 / **16,845** | 5 / 10,000 | 172; 1,229 | 0.999 | 2.3 |
+| `premiere` | 0 / 14,383 | **1.9** / 11,057 | 1 / 12,500 | 247; 1,177 | 1 | 0.71 |
+
+Nothing here was aimed at `premiere`, and it had one seed. `final-low-latency-outage` was stopped after 24 minutes of CPU. `crowd-dense` was not run, nor any drill.
+
 ## Why starts seemed slower
 
 A start in parts is timed until its *last* part. That takes 1.1 s on the top rung and 0.5 s on the lowest, and nine starts in ten are now on top.
