@@ -7,7 +7,7 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 | Design | What happened |
 |---|---|
-| The delivery core | One seed of `crowd-close` refused 25 in 100,000, and one of `six-matches` 241. Random seed 1000000110 does not get its top rung back. |
+| The delivery core | One seed of `crowd-close` refused 25 in 100,000. Worlds 930182 and 930064 [refuse without need](../blind-players.md#what-is-left). |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
 | Homes' reports | A slow origin is named and left, but 1 of 618 requests was refused, on a saturated machine. |
 
