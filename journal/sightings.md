@@ -16,7 +16,6 @@ Each of these was seen once, and not traced or repeated. [The leads](leads.md#wi
 | Four live requests of 7,016 were refused | Origins and publishers of 0.4.0 and of this release were mixed |
 | Three requests got 503 | The first homes started a live channel over |
 | Ten segments got 503, which 0.6.0 played | The origin was dead, and the title had not been preheated |
-| `WholeEventTest` got 503 for one old segment, in one run of five | An event's origins had lost their disks several times. The gateway may have held an older index. |
 | A bad ISP did not show in the viewing figures within 45 s | One trial, in which buffers may not have run dry |
 | A box lent 42% of its line | Its router ran CoDel, and its host was overloaded |
 | An automatic stream gave 22 s of 60 on its lowest rung, with nothing short | Its box had just started, on an overloaded host |

@@ -155,6 +155,36 @@ class LostPastTest extends ChannelStage {
         assertThat(cluster.text("tv/900-init.mp4")).isEqualTo("init a");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostPastThatBeganOnAnotherEncoderGivesWayToThisOnes(boolean standby) throws Exception {
+        onAir(6);
+        running.clear();
+        encoder = new ScriptedEncoder(folder.resolve("b"), "b");
+        encoder.ladder(HIGH, LOW);
+        encoder.window = 100;
+        encoder.isEvent = true;
+        for (int segment = 0; segment < 6; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+        }
+        publisher(encoder, false);
+        air(6, 10);
+        if (standby) {
+            running.clear();
+            publisher(encoder, true);
+            pass(2 * STEP_MS);
+        }
+        cluster.stored.clear();
+        cluster.crashedUnder = cluster.current("tv").id();
+
+        for (int segment = 10; segment < 25; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            outlast(SEGMENT_MS);
+        }
+
+        assertThat(played()).isEqualTo(moments("b", 0, 25));
+    }
+
     @Test
     void aStandbyThatHasReadThePagesNeedsNoOriginForThem() throws Exception {
         encoder.tags = "#EXT-X-VENDOR:" + "x".repeat(9_000) + "\n";

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +41,16 @@ final class LivePast {
     private final Function<Reference, @Nullable Content> reader;
     private final Deque<Had> had = new ArrayDeque<>();
 
+    /** The first that had content, which is never forgotten. */
+    private @Nullable Had oldest;
+
     LivePast(Function<Reference, @Nullable Content> reader) {
         this.reader = reader;
     }
 
     void add(Had newest) {
         had.add(newest);
+        oldest = oldest == null && newest.placed != null ? newest : oldest;
         if (had.size() > REMEMBERED) {
             had.removeFirst();
         }
@@ -54,6 +59,17 @@ final class LivePast {
     /** The encoder's number after the newest, or -1. */
     long next() {
         return had.isEmpty() ? -1 : had.getLast().number + 1;
+    }
+
+    /** Whether the listing is known not to have the first that players had. A file that cannot be read may be that one. */
+    boolean lacksOldest(List<Segment> listed) {
+        Had one = oldest;
+        return one != null
+                && listed.stream()
+                        .flatMap(segment -> Stream.ofNullable(segment.reference()))
+                        .filter(one::isCalled)
+                        .map(reader)
+                        .noneMatch(content -> content == null || one.is(content));
     }
 
     /** Counts back from the encoder's number of the newest. */

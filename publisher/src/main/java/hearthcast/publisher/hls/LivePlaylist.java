@@ -728,6 +728,9 @@ final class LivePlaylist {
             return Course.OLD;
         }
         long after = past.findNext(first, listed, moved ? NEAR_EDGE : 0);
+        if (replacesLostPast(after)) {
+            return Course.RESTARTED;
+        }
         if (after >= 0) {
             next = after;
             past.renumber(after - 1);
@@ -736,6 +739,21 @@ final class LivePlaylist {
             return Course.OLD;
         }
         return after >= 0 || next == first ? Course.CONTINUES : Course.RESTARTED;
+    }
+
+    /**
+     * Whether the origins have lost a past that began on another encoder, and this one has as long a past of its own. Mending
+     * could send again only what has the same bytes.
+     *
+     * @param after its number for the segment after those that players have had, or -1
+     */
+    private boolean replacesLostPast(long after) {
+        return leap != null
+                && leap.isWindowLost()
+                && after > first
+                && after <= first + listed.size()
+                && after - first >= window.adoptedMoments()
+                && past.lacksOldest(listed);
     }
 
     /** A file on this machine goes back only if it was another publisher's source too, which was ahead. */

@@ -563,6 +563,13 @@ final class LiveWindow {
         return carried.isEmpty() ? 0 : carried.getLast().sequence + 1;
     }
 
+    /** How many of those have content, without the first after each seam, which may repeat a moment. */
+    long adoptedMoments() {
+        return carried.stream()
+                .filter(entry -> entry.uri.placed != null && !entry.discontinuous)
+                .count();
+    }
+
     /** The run that follows a leap is to begin at this number of the players'. */
     void landAt(long sequence) {
         landing = sequence;
