@@ -35,6 +35,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Homes on a full processor](full-hosts.md)
 - [Ranking: how many viewers a byte serves, and how soon](ranking.md)
 - [Searching for bad worlds](bad-worlds.md)
+- [Players that cannot read ahead, and other needless refusals](blind-players.md)
 - [Making an unmodified player step down](steering-players.md)
 - [Browsers in a sudden shortage](real-players.md)
 
@@ -52,6 +53,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Crowds: live finals and surges](crowds.md)
 - [The live cascade](live-cascade.md)
 - [Relays: live in stripes, pulled through a tree](relays.md)
+- [Many matches: feeders that are slow, and relays that are empty](many-matches.md)
 - [Feeds: relays subscribe](feeds.md)
 - [Following a channel: the edge from relays, and deltas](following-a-channel.md)
 - [Premiere: a throng on a title that no box has](premiere.md)
