@@ -31,4 +31,21 @@ The cost of what was kept is 150 ms for a home's very first ask, if that is lost
 reading an ask to shed it costs this model as much as sending, so once asks alone fill the limit nothing is ever fresh. Only homes can keep their asks below that.
 Shedding by the origins' late answers was not tried, since a slow origin would then stop all placement.
 
-**Still open.** Below about 0.6 of the limit the start still collapses for some seconds. A scheduler that has just started runs cold code, and nothing rehearses it.
+## On real machines, the shard was blind
+
+The simulator's shard learns of its queue from its origins' late answers. A real one also asks its socket, and took any lateness beside an empty socket for a longer route. But a limit on a machine's packets, a drill's or a cloud's,
+queues them outside the socket. So real shards sent full lists and every notice into a full queue, at the start and again when half the boxes left. **A busy shard now takes such a delay for the route only over about six seconds.**
+The price is that a route which really grows by over 70 ms shortens lists for a few seconds.
+
+| Refused in the first 10 s, % | Schedulers | Most datagrams offered to one in a second, of its limit | |
+|---|---|--:|--:|
+| The whole, before | 16 of 2 cores | | 31 |
+| An eighth, with the changes above and porters | 4 of 2 cores | 1.02 | 22 |
+| The same, with the whole's load on each shard | 2 of 8 cores | 1.85 | 1.5 |
+| An eighth, once shards heed the queue | 4 of 8 cores | 1.22 | 0.18 |
+| The whole, likewise | 16 of 8 cores | | 1.3 |
+
+Each row is one run, and the fourth also had roots take [turns](turns.md). On two cores the shard's thread was starved by the test network's tunnel and the compilers, and three of four sockets dropped a quarter of what came.
+What is left is mostly on homes' machines, which are 84 to 88% busy then, with cold code.
+
+**Still open.** With porters and turns too, the simulator refuses nothing at half the limit, and 2,624 at 0.35. A scheduler that has just started runs cold code, and nothing rehearses it: one compiler thread alone had used 22 s of a core by 90 s.

@@ -25,7 +25,7 @@ class MassStartTest {
                 "cross_region_rtt_ms = 40", "cross_region_mbps = 0\n[network.nat]\nport_restricted = 0.9",
                 "boxes = 200", "boxes = 600",
                 "viewers = 60", "viewers = 400",
-                "schedulers = 3", "schedulers = 1\nscheduler_datagrams_per_s = 800",
+                "schedulers = 3", "schedulers = 1\nscheduler_datagrams_per_s = 600",
                 "boxes = 100", "boxes = 0",
                 "viewers = 20", "viewers = 0");
         Report report = new Simulator(
