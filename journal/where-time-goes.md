@@ -15,7 +15,43 @@ Before the second round, with [the mass start](mass-start.md) mended and bids at
 6. What do homes that wake on their lane's steps save? Alternate machines of that run get either build, which one noisy machine cannot tell apart.
 7. If the eighth holds: does the whole now carry its start and its live crowd, with the same faults?
 
-## The table
+## The second round, with server faults
+
+`region-eighth.toml` and `region-whole.toml` add three faults to the storms: the leading ledger replica is killed at 80 s and returns with an empty disk, a scheduler likewise at 115 s, and one of two origins is frozen for three quarters of the time from 140 to 180 s.
+The first two kill a process, and do not cut a machine's power. The scheduler is one of 4 in the eighth, but one of 16 in the whole. Machines were in three groups, 8 ms apart on top of the scenario's round trips.
+The shrink is 1,024, and leases and receipts were checked for one box in 32 or 256. Each column is one run; they took about 490 core-hours.
+
+| | An eighth | Again, with [shards that heed their queue](mass-start.md#on-real-machines-the-shard-was-blind) | The whole, same build | Simulator, a 16th |
+|---|--:|--:|--:|--:|
+| Machines for homes + servers | 31 + 12 | 31 + 12 | 229 + 27 | |
+| Cores of a scheduler | 2 | 8 | 8 | |
+| Refused / downgraded per 100,000, after 30 s. The marks are 5 / 1,200. | **5.03** / **1,554** | 0.26 / **1,270** | **4,001** / **24,143** | 0 / 550 |
+| The five promises | Kept | Kept | Kept | Kept |
+| Refused in the first 10 s, % | 22 | 0.18 | 1.3 | 0 |
+| Homes' machines busy after 30 s, %: all, and the busiest. The mark is 60. | 48; **61** | 47; 59 | **60**; **87** | |
+| Stolen, % | 8 | 14 | 1 | |
+| A request's cost to the fleets, ms | 4.1 | 4.3 | 4.3 | |
+| Packets a second from each, in thousands | 33 | 31 | 47 | |
+
+The second eighth also had roots take turns, so three changes share its gain. The simulator's build was from before porters and turns. Its eighth was stopped at 80 s for want of memory and time, with nothing refused.
+
+**The faults cost little.** The second eighth refused nothing for the ledger or the scheduler, and seven requests when half the boxes left while the origin stuttered.
+
+**The whole failed on a tenth of its machines.** Those 23 had 81% of the refusals, and the better half of all refused 172. Between 110 and 150 s the five worst refused 93%, and the three fifths with the most idle time 3 to 8 per 100,000.
+A machine began to refuse as it passed about 40,000 packets a second, while its lanes were 1 to 8 ms late and its socket dropped next to nothing. So the queue was probably in the test network's tunnel, which was not measured.
+At this size few packets share a datagram, so homes send half as many again as in the eighth.
+
+**It did not stay there.** A slow machine's boxes are everybody's sources and relays. A healthy machine's homes sent 2.6 times the greetings of an eighth's, which loads every tunnel further, and even the best half downgraded 21,105.
+Nothing recovered while the crowd stayed: the last ten seconds refused 11%. Real homes share no tunnel, but a fleet in which a tenth of the boxes answer very late is a fair case, and it has not been simulated.
+The origins' machines reached 63,000 packets a second again, but the crowd was never lost: about nine in ten of its requests played. **Whether size itself hides anything more is still unknown.** The next run should be a half, on 160 machines.
+
+**The gap to the simulator** is mostly live joiners: a drill's take two low segments each, and the simulator's one. A scenario's player asks 63 ms after its playlist, by which time simulated relays have just answered and real ones have not.
+With 20 ms less, the simulator's live downgrades rose 2.6 times. A real gateway holds the playlist until it has the index, but the scenario was left as it is. The rest is the crowd after half the boxes leave, which was not traced.
+
+**Cost.** Homes now wake on their lane's steps, and read the clock once a task. Alternate machines of the first eighth had either build: 3.62 against 3.46 ms at the median from 100 to 150 s, and 5.08 against 4.74 at the end.
+That is 5%, and no more than machines differ. The limit of 0.8 is as far off as before. Bundling packets by machine, not by lane, should save two datagrams in five at this size by arithmetic, and was not built.
+
+## The first round
 
 `homes-region` at `--shrink 1024`: every home, request, packet header, key and signature is real, and a top segment has 2 KB. Each column is one run, printed by `tools/drill-table`, without faults of servers.
 Cluster machines are virtual EPYCs with 8 cores for homes and 2 or 4 for servers. Their speeds differ, and their traffic passes a tunnel that uses their own cores. All requests are checked; leases and receipts for one box in 32, 128 or 256.
@@ -74,7 +110,7 @@ In `FloodedOriginTest` a viewer dialled five times for each request, which for t
 **A crowd's viewers now rest for as long as the silence has lasted,** up to 30 s, and dial once in six requests. Half the region with one origin has the same load on that. Its origin was flooded by the mass start too, but clear by 65 s,
 and the crowd joined, with under 0.6% of all requests refused. That run also had other new changes to the cores, and no run of the half was made without the rest.
 
-**It is not cured.** The origin took 3,000 to 4,000 tickets a second from the settled crowd, and when half the boxes left its link was flooded again, for good. Who dialled then was not recorded. By the test, roots and their children still dial
+**That did not cure it.** The origin took 3,000 to 4,000 tickets a second from the settled crowd, and when half the boxes left its link was flooded again, for good. Who dialled then was not recorded. By the test, roots and their children still dial
 seven times a second each, and a film's viewer five times a request. The test network makes it worse: those machines went on sending for 90 s after the last home had stopped dialling, so the tunnel must queue what a real link would drop.
 **What stands in the way** is that a home decides alone to dial, and a refusal costs the origin a connection. A bid by datagram, or passes that shards ration, would bound it. [Turns](turns.md) have since replaced those rests.
 
@@ -100,11 +136,12 @@ The "61 ms in place of 3" of [the saturated drill](one-queue.md) compared two sh
 
 ## Promises
 
-**The whole: 14,829 requests ended late.** All but one were on a machine that was ready 51 s late, and so began 29 s into the run. The other was on one with 51% stolen. Touching the larger heap is the likely reason for the late starts.
+**The whole: 14,829 requests ended late.** All but one were on a machine that was ready 51 s late, and so began 29 s into the run. The other was on one with 51% stolen, whose lanes stood still for up to 680 ms; it was 2 ms late. Touching the larger heap is the likely reason for the late starts.
+Neither is the product's: the harness charged the first with requests that were due before it ran. **Time 0 now waits for every host.**
 
 **The half: 8 uploads over a box's slots,** all on one lane in one second. It is not traced. `MovingUploads` told a box's last 64 uploads apart by 32 bits, and took a clash for an old upload that has moved all along.
 The four runs' 131 million uploads should have had one or two such clashes, so that is the likely cause. The sampled leases showed no excess.
-It now tells them apart by the whole name in a holder's first packet. The half was not run again, so that promise stays unproven at this size.
+It now tells them apart by the whole name in a holder's first packet. A box sends only for an upload that is open, and closes it in the same call that frees its slot, so no upload can move again after eight others. The second round's whole counted none.
 
 **The first eighth: a lease used after its end.** One holder, on the machine with 43% stolen, read a lease's first bytes 4.7 s after its bid, before the timer that would have let go at 4.2. It proved them, so the record had a credit for a lease that nobody had held.
 The box had kept its slot, and no upload was over any box's slots. A holder now leaves such a lease unused.
