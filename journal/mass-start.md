@@ -40,7 +40,7 @@ The price is that a route which really grows by over 70 ms shortens lists for a 
 | Refused in the first 10 s, % | Schedulers | Most datagrams offered to one in a second, of its limit | |
 |---|---|--:|--:|
 | The whole, before | 16 of 2 cores | | 31 |
-| An eighth, with the changes above and porters | 4 of 2 cores | 1.02 | 22 |
+| An eighth, with the changes above and porters | 4 of 2 cores | 1.01 | 22 |
 | The same, with the whole's load on each shard | 2 of 8 cores | 1.85 | 1.5 |
 | An eighth, once shards heed the queue | 4 of 8 cores | 1.22 | 0.18 |
 | The whole, likewise | 16 of 8 cores | | 1.3 |

@@ -38,12 +38,12 @@ The second eighth also had roots take turns, so three changes share its gain. Th
 **The faults cost little.** The second eighth refused nothing for the ledger or the scheduler, and seven requests when half the boxes left while the origin stuttered.
 
 **The whole failed on a tenth of its machines.** Those 23 had 81% of the refusals, and the better half of all refused 172. Between 110 and 150 s the five worst refused 93%, and the three fifths with the most idle time 3 to 8 per 100,000.
-A machine began to refuse as it passed about 40,000 packets a second, while its lanes were 1 to 8 ms late and its socket dropped next to nothing. So the queue was probably in the test network's tunnel, which was not measured.
-At this size few packets share a datagram, so homes send half as many again as in the eighth.
+A machine began to refuse as it passed about 40,000 packets a second, while its lanes were 1 to 8 ms late and most of their sockets dropped nothing. So the queue was probably in the test network's tunnel, which was not measured.
+Each sent half as many again as in the eighth: it had 8% more homes, few packets share a datagram at this size, and the rest was the failure's own work.
 
 **It did not stay there.** A slow machine's boxes are everybody's sources and relays. A healthy machine's homes sent 2.6 times the greetings of an eighth's, which loads every tunnel further, and even the best half downgraded 21,105.
 Nothing recovered while the crowd stayed: the last ten seconds refused 11%. Real homes share no tunnel, but a fleet in which a tenth of the boxes answer very late is a fair case, and it has not been simulated.
-The origins' machines reached 63,000 packets a second again, but the crowd was never lost: about nine in ten of its requests played. **Whether size itself hides anything more is still unknown.** The next run should be a half, on 160 machines.
+The origins' machines reached 63,000 packets a second again, but the crowd was never lost: 94% of its requests played. **Whether size itself hides anything more is still unknown.** The next run should be a half, on 160 machines.
 
 **The gap to the simulator** is mostly live joiners: a drill's take two low segments each, and the simulator's one. A scenario's player asks 63 ms after its playlist, by which time simulated relays have just answered and real ones have not.
 With 20 ms less, the simulator's live downgrades rose 2.6 times. A real gateway holds the playlist until it has the index, but the scenario was left as it is. The rest is the crowd after half the boxes leave, which was not traced.
