@@ -199,13 +199,16 @@ class CutOffServersTest {
     }
 
     @Test
-    void aHomeOfTheLastReleaseFindsItThereToo() {
+    void anOriginAnswersTheShorterAskOfTheLastRelease() {
         stage.leaveOutFrom(AskDecoder.TEMPLATE_ID, AskDecoder.outsidersEncodingOffset());
-        stage.lost = stage.lost.or(datagram -> datagram.from() == ORIGIN);
-        Origin origin = origins(SECOND_ORIGIN);
-        stage.transport.emptyOrigins.add(SECOND_ORIGIN);
+        origins(SECOND_ORIGIN);
+        Puppet home = new Puppet(stage, 60);
+        home.shard = ORIGIN;
 
-        watch(origin, 4_000_000);
+        home.ask(Stage.LIVE, ask -> ask.chunks(0).count((short) 0));
+        stage.runMs(100);
+
+        assertThat(stage.sent(AnswerDecoder.TEMPLATE_ID)).anyMatch(answer -> answer.from() == ORIGIN);
     }
 
     @Test
