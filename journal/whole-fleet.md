@@ -7,3 +7,52 @@ On one machine, three schedulers with half a region's load took 1.7 cores, and t
 1. Do one region's three schedulers, each on a machine of its own, answer within 30 ms through a kill? How many machines does its load need?
 2. With 18 regions, do control and one origin keep up with all schedulers, and the ledger with all receipts? What do the schedulers cost in all?
 3. After every scheduler restarts at once, when is service back?
+
+## The runs
+
+`bench placement --mix homes --hosts`, on builds of 0.7.0, one run each. Machines are virtual, and their traffic passes a tunnel that uses their own cores and loses what it cannot carry. Up to 45% of a scheduler's machine was stolen.
+A third of each region's schedulers are killed during the scored time, and all are restarted after it. The receipts are one for each request, from accounts of their own: as many as the boxes, but not the same. The three runs took about 120 core-hours.
+
+| | One region | One region, with porters | The fleet, with shared sound too |
+|---|--:|--:|--:|
+| Machines for schedulers + load + ledger and its load | 3 + 2 + 4 | 6 + 5 | 54 + 72 + 60 |
+| Boxes | 777,784 | 777,780 | 14,000,112 |
+| Requests a second: offered, decided | 152,778; 70,195 | 152,778; 152,346 | 2,750,000; 2,747,716 |
+| Scheduler cores (the mark is 16 for the fleet) | 2.2 | 2.5 | **34.7** |
+| Median ask, and p99, ms | Undecided | 10; undecided | 11; 240 |
+| p99.9 before the kill (the mark is 30) | | | **210** |
+| The generator's own p99.9 | 144 | 60 | 98 |
+| Undecided after the kill (the mark is 0) | 1,793,062 | 12,953 | **113,295** of 96 million |
+| Grants counted as wrong | 11 | 0 | **250**, of over 95 million |
+| After the restart: the most undecided | 96% | 73%, with slow asks | 42% |
+| Back within a thousandth after, s | Never | Not in 70 | **88** |
+| Half the boxes had rejoined after, s | 47, of 60% | 34 | 31 |
+| Ledger: cores; median and p99, ms | 1.2; 39, 150 | | 21.4; 23, 1,182 |
+| Wrong balances or verdicts | 0 | | **0**, of 385 million receipts |
+
+Control's three replicas and the origin kept 15% of eight cores busy, so nothing that the fleet shares was near a limit.
+
+## What they showed
+
+**A region that falls behind stays behind.** The first run collapsed before its kill: 530,000 asks a second, where 30,000 are needed. A request without sources asks three times for each of its pools, every 4 s. A shard sheds those for a microsecond each,
+but the tunnel in front of it cannot, and loses boxes' joins with them. The generator does not pause as a home does when its shards are behind, so this overstates what real homes would send. By how much was not measured.
+
+**A shelf's two shards can share a site.** With six schedulers, a third is two, and a fifteenth of the shelves had both of their shards among them. Half of the boxes that had moved by the end took over 45 s.
+That probably made the second run's undecided requests, and is a known issue. Choosing the second shard by site would move a fifth of the second copies, and homes of 0.6.0 would look for them in the old place. It was not built. The fleet ran with three schedulers a region.
+
+**Four fifths of the fleet's undecided requests were in one region,** the only one whose schedulers' sockets overflowed. The median region had 270, and the best 9. None had 0.
+
+**The wrong grants are all of one kind:** a relay was named, and its box was not seen to get the order. Shards name a relay before it has confirmed. The check excuses one for each datagram that the generator's own socket dropped, and cannot see what a tunnel loses.
+So lost orders are the likely cause, but that is not shown. None of these builds' runs on one machine had any.
+
+**Schedulers cost 12.6 µs a request,** against 7.5 to 11.6 for one shard on one quiet machine. Over a third is the kernel. Over a quarter of the asks were repeats: each viewer finds out for itself that a shard is dead, and the tunnels' delays pass for losses.
+Even at the best single figure the fleet would need 21 cores, so the mark needs [cheaper requests](placement-speed.md#with-sound-and-look-ups-in-070), and not only better machines.
+
+**For 25 s after the restart, undecided requests rose as fast as pools run out.** So hardly any new run was placed in that time. On one busy machine, with a fifteenth of a region, that lasted 14 s, and 99.7% were decided again by 16 s.
+Whether the time goes to starting, to compiling under load or to lost joins was not recorded. The tail is boxes: 0.6% had still not rejoined after 90 s. An undecided request is not a refused one, since real homes hold 32 s ahead and may turn to an origin; no drill of this size says how many would be.
+
+## Left to try
+
+- Count lost orders at the shard, or name only relays that have confirmed, except while a crowd arrives.
+- Let a viewer's greeting tell a box that its shard is dead. Boxes that moved took a median of 53 s.
+- Time a scheduler's start under load, and let it take joins before asks until it has boxes to give.
