@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Topology;
+import io.netty.util.NetUtil;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,6 +99,29 @@ public record ServerLayout(
                 .map(literal ->
                         new InetSocketAddress(InetAddress.ofLiteral(literal), (int) (number & ((1 << PORT_BITS) - 1))))
                 .toList();
+    }
+
+    /**
+     * The place among a region's schedulers of the one that serves the directory at this URL, or -1 if that cannot be told.
+     *
+     * @param sources all such URLs of the region, in the schedulers' order: one for each of their hosts
+     */
+    public int schedulerAt(int region, List<URI> sources, URI source) {
+        Ring ring = regions.get(region);
+        int listed = sources.indexOf(source);
+        if (listed < 0 || sources.size() == ring.schedulers()) {
+            return listed;
+        }
+        List<Integer> onPort = IntStream.range(0, ring.schedulers())
+                .filter(place -> (ring.shards.get(place) & ((1 << PORT_BITS) - 1)) == source.getPort())
+                .boxed()
+                .toList();
+        InetAddress host = NetUtil.createInetAddressFromIpAddressString(source.getHost());
+        List<Integer> fitting = onPort.stream()
+                .filter(place -> onPort.size() == 1
+                        || addresses(ring.shards.get(place)).contains(new InetSocketAddress(host, source.getPort())))
+                .toList();
+        return fitting.size() == 1 ? fitting.getFirst() : sources.size() == 2 * ring.schedulers() ? listed / 2 : -1;
     }
 
     public Topology topology() {

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 /** A node's own copy of the directory, in memory and on disk, which only ever moves forward. Any thread may read it. */
 public abstract class CachedDirectory<L extends SignedDirectory> implements Directory, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CachedDirectory.class);
+    /** A fault that recurs must not have a whole fleet poll without pause. */
+    private static final Duration REST_AFTER_FAULT = Duration.ofSeconds(1);
+
     private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
 
     /** One turn of a background loop. */
@@ -196,12 +199,18 @@ public abstract class CachedDirectory<L extends SignedDirectory> implements Dire
 
     protected final void repeat(Step step) {
         threads.execute(() -> {
+            boolean hasThrown = false;
             while (!threads.isShutdown()) {
                 try {
+                    if (hasThrown) {
+                        hasThrown = false;
+                        Thread.sleep(REST_AFTER_FAULT);
+                    }
                     step.run();
                 } catch (InterruptedException closing) {
                     return;
                 } catch (RuntimeException e) {
+                    hasThrown = true;
                     if (!threads.isShutdown()) {
                         LOG.error("A directory update failed", e);
                     }

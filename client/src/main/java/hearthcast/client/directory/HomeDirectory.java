@@ -575,7 +575,7 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         Whereabouts known = whereabouts();
         return known == null || region >= known.sources().size()
                 ? -1
-                : known.sources().get(region).indexOf(source);
+                : known.layout().schedulerAt(region, known.sources().get(region), source);
     }
 
     /** False if the source has failed. */
