@@ -97,3 +97,26 @@ One run each, on a busy machine, with scripted encoders whose segments name thei
 
 A further model read the tests that the testers had changed. `MovingUploads`, `RandomTrialTest`, `RerunTest`, `AgeingTest`, `SliversTest`, `BrowserTest` and `PlayerPageTest` were as strict, and `IntakeTest`, `GatewayLimitsTest` and `SearchTest` stricter.
 Three were looser, and were tightened as it proposed: `FollowingPlayer` excused a hang by one short pause, `RandomLaddersTest` did not check which rungs have automatic streams, and `RestoreOrderTest`'s properties had lost their earlier histories.
+
+## A reading of turns, porters and the port to other devices
+
+A model that wrote none of them read the changed tests from 89be61a6 to 11d227d4, and the three tightenings before that. It ran nothing, and nobody has read what was done about its findings.
+
+| Test | Verdict | Since |
+|---|---|---|
+| `FloodedOriginTest`, `MeritTest` | Weaker: three bounds on bids were loosened or deleted | They are back, and [expected to fail](turns.md#what-turns-gave-up). Their checks of recovery pass. |
+| `PlacementUnderCapTest` | Weaker: 120 homes for 200 | It has both |
+| `AutoStreamTest`, `KnownIssuesTest` | Slightly weaker | Tightened |
+| `tools/devices` | Weaker than its first version: it retries any 503, with a longer window and waits | Left. It shows correctness, and would not show needless refusals. |
+| `emptied_origin_leaves_backlog` | Unchanged, but it passed before too | Not reproduced, rather than fixed |
+| `RestoreOrderTest` | Thirty tries on each mix, which drops three of the newer mix's | Left |
+| `LiveCdnTest`, `DemoTest`, `PlacementBenchTest`, `RecentViewingTest`, `FollowingPlayer`, `RandomLaddersTest` and the rest | As strict | |
+
+An independent tester ran 92ce4df4 on real processes, once each.
+
+| Trial | Result |
+|---|---|
+| A rolling upgrade from 0.6.0, with separate sound, a channel and unsent receipts | 0 of 1,114 requests were refused, apart from each home's own restart, and none was wrong |
+| Homes behind NAT, whose porters and then a scheduler were killed | All 708 requests were right, and played bytes exact |
+| Hours and a budget for filling | Both stop it, and `--preheat` finishes |
+| Schedulers with two hosts each, the first killed | **Every home threw at each poll, and polled without pause.** A URL's place in the list had passed for its scheduler's. Fixed. |

@@ -90,3 +90,8 @@ The README's eight scenarios refused nothing on seed 11, with the first version.
 | A short queue is enough | Behind a link that is thinner than the cap, those who are served keep its queue as long as their own patience. Roots gave up as soon as they did. They now wait 3 s, once all origins have been silent. |
 | Once bids are bounded, the link drains | It stayed full at 16 bids a second. A capture showed 15 packets for each transfer: behind a full link every socket holds bytes back, and the pacer shrinks its pieces with the number of those. A piece now has at least 256 bytes. Shrinking makes this come far sooner, since the burst is shrunk and manifests are not. |
 | One home's word that it got no answer is a sign | Among thousands, one has always lost a packet, and a shard's own queue makes its polls late. It now takes a quarter of the turns. That is from reading. |
+
+## What turns gave up
+
+The rests that they replaced also made a *small* crowd quiet: under 0.25 bids a request at a silent origin, and up to 3 a second at a full one. With turns to spare, the same homes make 5 and 9.
+The origin can afford those by its own word, but it is a step back, so the old checks stay, as tests that are expected to fail. Slowing turns on unheard bids alone would mend it, and would let liars starve an origin.

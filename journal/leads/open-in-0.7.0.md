@@ -1,6 +1,6 @@
 # Open in the designs of 0.7.0
 
-What their authors knew to be left, and what other readers found. All were models. None of those below has a test yet. An independent tester's runs are [in the second reading](../second-reading-0.7.0.md#on-real-processes).
+What their authors knew to be left, and what other readers found. All were models. Only the two worlds below have tests. An independent tester's runs are [in the second reading](../second-reading-0.7.0.md#on-real-processes).
 Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 ## Seen
@@ -14,6 +14,8 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 | Shared sound | Days with new titles downgraded 9 to 29% more, and one seed of `opening-night` 211 for 139. |
 | Polls by datagram | With a scheduler's TCP port shut and no lending box, `status` did not name it within 150 s. |
 | Origins | One core that was offered 50,000 bids a second finished almost none. An emptied origin's backlog no longer shows, though nothing was changed for it. |
+| Live players | A publisher that is killed just after a segment's end stalled Shaka Player for 2.4 s and hls.js for 9, of which 6 were mended and not run again. A bad ISP raised its alarm after 63 s. |
+| Filling | It had ordered nothing 20 s after a budget of 0 was raised to 1 Mbps. `--fill-mbps 0.0000001` becomes 0. |
 | Far viewers | One at 200 ms gets [a quarter to a half of a box's limit](../false-arrivals.md#a-second-opinion) in the minute after its household's upload. |
 | Homes' reports | A slow origin is named and left, but 1 of 618 requests was refused, on a saturated machine. |
 

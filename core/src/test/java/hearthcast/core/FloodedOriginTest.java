@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many homes want an origin that serves none of them. Each bid costs its link a connection. */
 class FloodedOriginTest {
@@ -25,6 +26,7 @@ class FloodedOriginTest {
     private static final long SMALL_SHARE = 200_000;
 
     private static final int BIDS_PER_S = 42;
+    private static final int STRANDED = 10;
 
     private final Stage stage = new Stage(SHARD_A, SHARD_B);
     private Origin origin;
@@ -121,6 +123,40 @@ class FloodedOriginTest {
 
         assertThat(ending.ends).containsExactly("PLAYED");
         assertThat(stage.sent(KnockDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    @Test
+    void inASmallFleetViewersStillBidOnceEveryShardIsDead() {
+        assertThat(biddersOnceShardsAndBoxesDie(100)).isEqualTo(STRANDED);
+    }
+
+    /** This origin has standing turns for 170 homes, where a large one has them for 8,000. */
+    @Test
+    @ExpectedToFail(value = "standing turns are further apart than a request", withExceptions = AssertionError.class)
+    void inALargeFleetViewersStillBidOnceEveryShardIsDead() {
+        assertThat(biddersOnceShardsAndBoxesDie(600)).isEqualTo(STRANDED);
+    }
+
+    /** All play from boxes. Only the last few then want another segment, so the origin's link is clear. */
+    private long biddersOnceShardsAndBoxesDie(int viewers) {
+        int boxes = 20;
+        start(SMALL_SHARE, boxes, viewers);
+        for (Home home : crowd) {
+            Ending.request(home, Stage.LOW);
+            stage.runMs(20);
+        }
+        stage.runMs(3_000);
+        stage.stop(SHARD_A);
+        stage.stop(SHARD_B);
+        IntStream.rangeClosed(1, boxes).forEach(box -> stage.stop(Stage.address(box)));
+        stage.transport.transfers.clear();
+        crowd.subList(viewers - STRANDED, viewers).forEach(home -> Ending.request(home, Stage.LOW + 1));
+        stage.runMs(4_000);
+        return stage.transport.transfers.stream()
+                .filter(bid -> bid.ticket.isCentral())
+                .map(bid -> bid.ticket.holder())
+                .distinct()
+                .count();
     }
 
     private void start(long shareBytesPerS, int boxes, int viewers) {

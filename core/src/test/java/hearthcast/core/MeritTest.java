@@ -31,6 +31,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scarce central bytes go to what serves the most viewers soonest, and those who go without do not make them scarcer. */
 class MeritTest {
@@ -155,6 +156,33 @@ class MeritTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "turns bound a fleet's bids, and leave a few homes all that they want",
+            withExceptions = AssertionError.class)
+    void aViewerThatOriginsKeepTurningAwayBidsSeldom() {
+        viewerTurnedAway();
+        assertThat(stage.transport.transfers.size() / 20.0).as("bids a second").isBetween(0.5, 3.0);
+    }
+
+    @Test
+    void itIsServedSoonAfterTheyHaveRoom() {
+        Home viewer = viewerTurnedAway();
+        stage.transport.script = Scripted::flow;
+        assertThat(play(viewer, 8, 9).ends).containsExactly("PLAYED");
+    }
+
+    private Home viewerTurnedAway() {
+        start(MeritTest::oneRung, 0);
+        stage.transport.script = transfer -> transfer.finish(Transfer.End.BROKEN);
+        Home viewer = stage.viewer(VIEWER);
+        viewer.readAhead(24_000_000);
+        play(viewer, 0, 3);
+        stage.transport.transfers.clear();
+        play(viewer, 3, 8);
+        return viewer;
+    }
+
+    @Test
     void aHomeDoesNotCallItsLineThinBecauseItsOnlySourceIsSlow() {
         start(tracks -> tracks, 0);
         stage.transport.script = transfer -> transfer.flow(700_000);
@@ -165,6 +193,41 @@ class MeritTest {
                 .map(ask -> (double) ask.read(new AskDecoder()).lineBytesPerS())
                 .hasSizeGreaterThan(3)
                 .allMatch(line -> line == 0 || line >= wide);
+    }
+
+    @Test
+    void aShardThatHearsItsOriginKeepsRootsWithinAShortCap() {
+        assertThat(rootsOrderedUnderAShortCap(true)).isBetween(1L, Reel.STRIPES + 1L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cap that is not heard counts as no limit", withExceptions = AssertionError.class)
+    void aShardThatHearsNoOriginKeepsRootsWithinAShortCap() {
+        assertThat(rootsOrderedUnderAShortCap(false)).isLessThanOrEqualTo(Reel.STRIPES + 1L);
+    }
+
+    /** A crowd comes to a channel in parts, whose edge the shard has heard. */
+    private long rootsOrderedUnderAShortCap(boolean isHeard) {
+        start(MeritTest::inParts, 120);
+        origin = stage.origin(1_200_000);
+        stage.transport.script = Scripted::flow;
+        long top = SegmentKey.onTrack(LIVE, Track.partsOf(0));
+        for (int part = 100; part < 132; part++) {
+            origin.onPublished(SegmentKey.onTrack(top, Track.partsOf(1)) + part);
+            origin.onPublished(top + part);
+            stage.runMs(500);
+            if (part == 104 && !isHeard) {
+                stage.lost = datagram -> datagram.from() == Stage.ORIGIN && datagram.to() == SHARD_A;
+            }
+            for (int nth = 0; nth < 4 && part >= 116; nth++) {
+                new Puppet(stage, VIEWER + 4 * part + nth).list(top + part, _ -> {});
+            }
+        }
+        return stage.sent(OrderDecoder.TEMPLATE_ID).stream()
+                .filter(order -> order.read(new OrderDecoder()).root() != 0)
+                .map(Stage.Datagram::to)
+                .distinct()
+                .count();
     }
 
     private void start(UnaryOperator<List<Track>> ladder, int boxCount) {

@@ -133,6 +133,22 @@ class PlacementUnderCapTest {
     }
 
     @Test
+    void withMoreHomesThatStopsAtHalfOfTheShare() {
+        stage.shard(Stage.SHARD_A);
+        startOriginThatHearsPollsOf060();
+        bytesPerSWith(0, 4);
+
+        long sent = bytesPerSWith(200, 10);
+        long left = SHARE - contentBytesPerS;
+        assertThat(sent).isGreaterThan(2 * FLOOR);
+        assertThat(left).isBetween(sent, 4 * sent);
+
+        isCut = datagram -> datagram.to() == Stage.ORIGIN;
+        bytesPerSWith(0, 3);
+        assertThat(SHARE - contentBytesPerS).isGreaterThanOrEqualTo(Math.min(left * 3 / 2 + 1, SHARE / 2));
+    }
+
+    @Test
     void anOriginOf060ThatAnswersNoRequestHoldsNoShardToItsFloorAndIsToldWhatThatSends() {
         Shard shard = startShard();
         long[] told = {0};

@@ -13,13 +13,13 @@ import org.junit.jupiter.api.Test;
 
 /** Holds the README's known issues to the tests that are expected to fail. */
 class KnownIssuesTest {
-    private static final Pattern SECTION = Pattern.compile("\n## Known issues\n(.*?)\n## ", Pattern.DOTALL);
     private static final Pattern TEST = Pattern.compile("\\[test]\\(([^)]+)\\)");
     private static final Pattern MARK = Pattern.compile("^ *@ExpectedToFail\\b", Pattern.MULTILINE);
 
     @Test
     void everyIssueLinksToATest() {
-        assertThat(section().lines().filter(line -> line.startsWith("- "))).allMatch(TEST.asPredicate());
+        assertThat(section("Known issues").lines().filter(line -> line.startsWith("- ")))
+                .allMatch(TEST.asPredicate());
     }
 
     @Test
@@ -33,15 +33,16 @@ class KnownIssuesTest {
             }
         }
 
-        assertThat(TEST.matcher(Manual.read(Path.of("README.md")))
+        assertThat(TEST.matcher(section("What cannot be fixed") + section("Known issues"))
                         .results()
                         .map(link -> Path.of(link.group(1)))
                         .distinct())
                 .containsExactlyInAnyOrderElementsOf(expectedToFail);
     }
 
-    private static String section() {
-        return SECTION.matcher(Manual.read(Path.of("README.md")))
+    private static String section(String heading) {
+        return Pattern.compile("\n## " + heading + "\n(.*?)\n## ", Pattern.DOTALL)
+                .matcher(Manual.read(Path.of("README.md")))
                 .results()
                 .findFirst()
                 .orElseThrow()

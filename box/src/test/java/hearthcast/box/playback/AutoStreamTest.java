@@ -60,7 +60,8 @@ class AutoStreamTest {
         List<String> chosen = links(variants.getFirst(), PAGE);
 
         assertThat(variants).hasSize(3);
-        assertThat(chosen.get(1)).startsWith("show/v0/hearthcast-auto-1.seg?").contains("token=t&hearthcast-edition=");
+        assertThat(chosen.get(1))
+                .matches("show/v0/hearthcast-auto-1\\.seg\\?(hearthcast-auto=[^&]*&)?token=t&hearthcast-edition=.*");
         assertThat(cluster.get(chosen.get(0)).body()).isEqualTo(files("v0/0.seg"));
         assertThat(cluster.get(chosen.get(1)).body()).isEqualTo(files("v1/1.seg"));
 

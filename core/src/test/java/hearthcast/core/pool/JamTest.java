@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JamTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -66,6 +67,16 @@ class JamTest {
         greet(9_000_000, false);
         jam.onLeased(8_000, false, nowUs + 1_500_000);
         greet(1_500_000, false);
+        assertThat(jam.isOn(nowUs)).isFalse();
+    }
+
+    /** No later bid has overtaken it, as in world 930064. */
+    @Test
+    @ExpectedToFail(value = "one late greeting passes for a queue", withExceptions = AssertionError.class)
+    void aBoxThatThawsAfterFiveSecondsIsNoJam() {
+        nowUs += 5_000_000;
+        greet(5_000_000, false);
+        greet(8_000, false);
         assertThat(jam.isOn(nowUs)).isFalse();
     }
 
