@@ -54,3 +54,6 @@ The second started at 2.45 and 2.6 s, beside 2.5 and 1.8 s, and did not stall fo
 Half a second more hold-back would cost every viewer that, and put slow starts over 3.5 s. Neither player catches up on HLS by default, and no playlist can make it.
 
 **The price.** A publisher that is silent for 1.25 s loses its place, where it had 3 s. So can one whose segment has no parts and takes over 0.25 s to upload. It then stands by in turn.
+
+A last run of five minutes, at a load of 15 to 29, met the mark for HLS: hls.js was at most 2.55 s behind and Shaka Player 2.67, against 2.11 and 1.57 from nginx, with no stall through a takeover.
+An earlier build had 2.59 and 2.61 at a load of 126 to 185, without a takeover.

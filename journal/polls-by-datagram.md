@@ -25,6 +25,11 @@ What is left: a port that is shut to some networks only is noticed by those of t
 
 A way that drops large packets passes a quiet poll and loses a look-up. Had any answer counted as a cure, every look-up would have waited 300 ms. So only a routine poll whose answer is padded to full size does.
 
+## Which scheduler a URL is of
+
+A home knows schedulers by URL and shards by address. It first took a URL's place in the list for its scheduler's, which is wrong once one has two hosts. An independent trial found every home throwing at each poll, without pause, once the first scheduler died.
+The directory could have listed the URLs by scheduler, but 0.6.0 reads that list. So a home matches port and address, or else counts two hosts for each. With names, one port and only some schedulers on two hosts it cannot tell: it then polls by HTTP, and reports nothing of the directory's health.
+
 ## What it gained
 
 `bench placement --mix homes --rate 30000`, one shard, on a quiet 32-core EPYC. The variants ran side by side on eight cores each, three times, before porters. No grant was wrong.
