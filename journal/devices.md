@@ -1,6 +1,6 @@
 # The box on ARM and on Android
 
-**Problem.** Lanternfly's boxes are ARM, under Linux or Android TV, and ours had run only on x86-64 with JDK 25. A trial of 0.6.0 found that 64-bit ARM
+**Problem.** Set-top boxes are mostly ARM, under Linux or Android TV, and ours had run only on x86-64 with JDK 25. A trial of 0.6.0 found that 64-bit ARM
 worked as it was. For 32-bit ARM there is no compiling JDK 25, and Agrona's unaligned writes crash JDK 21 there. Android 10 lacked 849 uses in 200 classes.
 
 ## Where to make the difference

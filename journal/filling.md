@@ -2,7 +2,7 @@
 
 ## Problem
 
-In a pilot's trial, origins sent 10.5 GB to fill caches while 0.66 GB was played, and `status` said that 60% came from peers. The operator could only lower the cap, which viewers need.
+In a trial, origins sent 10.5 GB to fill caches while 0.66 GB was played, and `status` said that 60% came from peers. An operator could only lower the cap, which viewers need.
 
 ## Where to hold it back
 

@@ -69,7 +69,7 @@ That decides how much of another encoder is recorded, and whether a channel coun
 
 ### Taken is not made
 
-An independent tester then broke that on real processes. The index was dated when it *took* its newest segment, which may be long after the encoder made it. The spare encoder's part began that much later, and nothing said so.
+A model tester then broke that on real processes. The index was dated when it *took* its newest segment, which may be long after the encoder made it. The spare encoder's part began that much later, and nothing said so.
 
 | The first publisher took its last segment late, since | Left out |
 |---|--:|

@@ -113,7 +113,7 @@ The two changes were not measured apart. Their figures are in [the manual](../do
 **DASH** had shorter runs. In homes that had played before, dash.js was 2.96 s behind and Shaka Player 3.08 s, at a load of 105. In homes that had just booted, four runs at loads of 85 to 260, dash.js began at 4.4 to 5.4 s and Shaka Player at 3.2 to 5.3 s.
 A first MPD cannot wait for the parts as a first playlist does: Shaka Player seems to put its next reload off by as long as the last one took. Both went on through a takeover.
 
-**DASH's parts were off by default at first,** since dash.js froze in four of six restarts, Shaka Player stood for 20 s on another encoder, and an independent tester got two contents under one URI.
+**DASH's parts were off by default at first,** since dash.js froze in four of six restarts, Shaka Player stood for 20 s on another encoder, and a model tester got two contents under one URI.
 [All three are mended.](edge-through-faults.md)
 
 **Left.**

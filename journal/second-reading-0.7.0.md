@@ -112,7 +112,7 @@ A model that wrote none of them read the changed tests from 89be61a6 to 11d227d4
 | `RestoreOrderTest` | Thirty tries on each mix, which drops three of the newer mix's | Left |
 | `LiveCdnTest`, `DemoTest`, `PlacementBenchTest`, `RecentViewingTest`, `FollowingPlayer`, `RandomLaddersTest` and the rest | As strict | |
 
-An independent tester ran 92ce4df4 on real processes, once each.
+A model tester ran 92ce4df4 on real processes, once each.
 
 | Trial | Result |
 |---|---|

@@ -109,7 +109,7 @@ Nine hls.js 1.7.5 played a title of 0.5 Mbps in nine homes of three ISPs, for 35
 So it is over the bar of 5% within 20 s, at which `status` and the dashboard's header name an ISP; that sentence was read only at 63 s. The alarm came late since three networks need about 40% of any trouble to be more than chance.
 One home of another ISP, on 0.7 Mbps throughout, showed about 12% for a while, and did stall. No other showed any.
 
-The same run gave each query of the Grafana board to a real Prometheus. All were accepted, and all had series but those of starts and of live, of which there were none just then. **No Grafana has loaded the board:** neither Debian nor the conda-forge mirror at hand has one.
+The same run gave each query of the Grafana board to a real Prometheus. All were accepted, and all had series but those of starts and of live, of which there were none just then. **No Grafana has loaded the board:** none could be installed for the run.
 
 ## "Rejoining"
 

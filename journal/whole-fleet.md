@@ -1,6 +1,6 @@
 # The whole fleet's servers
 
-## Questions for a cluster, written before borrowing one
+## Questions for a cluster, written before the runs
 
 On one machine, three schedulers with half a region's load took 1.7 cores, and their generator three more. The fleet is 36 times that, so one machine cannot say:
 

@@ -1,6 +1,6 @@
 # Open in the designs of 0.7.0
 
-What their authors knew to be left, and what other readers found. All were models. Only the two worlds below have tests. An independent tester's runs are [in the second reading](../second-reading-0.7.0.md#on-real-processes).
+What their authors knew to be left, and what other readers found. All were models. Only the two worlds below have tests. A model tester's runs are [in the second reading](../second-reading-0.7.0.md#on-real-processes).
 Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 ## Seen
