@@ -33,6 +33,32 @@ The shrink is 1,024, and leases and receipts were checked for one box in 32 or 2
 | A request's cost to the fleets, ms | 4.1 | 4.3 | 4.3 | |
 | Packets a second from each, in thousands | 33 | 31 | 47 | |
 
+| From `tools/drill-table`, as in [the first round](#the-first-round) | The second eighth | The whole |
+|---|--:|--:|
+| **Half, 90% and the last of the machines had finished after, s** | | |
+| Boxes join | 13, 13, 13 | 13, 13, 13 |
+| Mass start | 13, 21, never | 16, 24, never |
+| Boxes are switched off | 0, 0, 2 | 0, 0, never |
+| The live crowd joins | 0, 0, 0 | 0, 11, never |
+| The servers' faults | 0, 0, 0 | Never |
+| Half the boxes leave | 13, 14, 15 | Never |
+| They come back | 0, 0, 32 | Never |
+| Receipts drain | 85, 95, 97 | 98, 101, 103 |
+| **The typical request and the slowest 1%, ms** | | |
+| A start or a seek | 442; 2,425 | 541; 3,670 |
+| A later request, until it is in hand or refused | 1; 10 | 1; 3,670 |
+| An ask, until a shard's answer | 26; 295 | 65; 7,733 |
+| A played fetch, mostly ahead: until its first bid | 0; 8,651 | 0; 5,636 |
+| ... then until its first byte | 62; 9,175 | 156; 7,733 |
+| ... then until its last | 1,704; 11,010 | 1,409; 9,699 |
+| **The cores of homes' machines; of servers', % while viewers watched** | | |
+| Our processes, with their system calls | 35; 5 | 37; 6 |
+| Stolen; waiting for disk | 14, 0; 7, 0.1 | 2, 0; 2, 0.1 |
+| Idle | 36; 82 | 36; 79 |
+| The rest, mostly the tunnel | 15; 6 | 25; 13 |
+
+The eighth's last machines had 31 to 49% stolen. The whole's had 2 to 6%, but were 68 to 85% busy, and a request cost them 5.6 to 8.5 ms.
+
 The second eighth also had roots take turns, so three changes share its gain. The simulator's build was from before porters and turns. Its eighth was stopped at 80 s for want of memory and time, with nothing refused.
 
 **The faults cost little.** The second eighth refused nothing for the ledger or the scheduler, and seven requests when half the boxes left while the origin stuttered.
