@@ -91,6 +91,11 @@ The README's eight scenarios refused nothing on seed 11, with the first version.
 | Once bids are bounded, the link drains | It stayed full at 16 bids a second. A capture showed 15 packets for each transfer: behind a full link every socket holds bytes back, and the pacer shrinks its pieces with the number of those. A piece now has at least 256 bytes. Shrinking makes this come far sooner, since the burst is shrunk and manifests are not. |
 | One home's word that it got no answer is a sign | Among thousands, one has always lost a packet, and a shard's own queue makes its polls late. It now takes a quarter of the turns. That is from reading. |
 
+## A root knocked at the wrong shard
+
+A reader found that any lesser refusal sent a box's next knocks to another shard, which did not know it, and so ranked its first copy with viewers' rescues. Those knocks now stay with the shard that gave the pass, while that answers.
+The large drills ran without this, and what it gains in them is not measured.
+
 ## What turns gave up
 
 The rests that they replaced also made a *small* crowd quiet: under 0.25 bids a request at a silent origin, and up to 3 a second at a full one. With turns to spare, the same homes make 5 and 9.

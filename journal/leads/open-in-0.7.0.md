@@ -22,6 +22,8 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 ## From reading
 
 - **Turns** ration neither homes' datagrams to origins nor the bids of homes of 0.6.0.
+- **Porters.** A viewer can hand back one tip many times, and so have a quiet shard send most notices itself.
+- **Polls by datagram** are off where schedulers have names, one port and unequal numbers of hosts. Two schedulers of one shard, on one host's consecutive ports, pass for one.
 - **Replicas.** A ledger's leader with only its UDP port shut keeps its place.
 - **Homes' reports.** One liar can blame an idle server that no other network needs, and three lying networks can raise an alarm. Nothing names one hidden replica of three.
   The 1,000 liars ran only in the model, and the reports' cost to a shard is not measured.

@@ -8,9 +8,11 @@ import hearthcast.core.ScriptedTransport.Scripted;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.origin.Origin;
 import hearthcast.protocol.message.KnockDecoder;
+import hearthcast.protocol.message.Need;
 import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,22 @@ class FloodedOriginTest {
         stage.lost = _ -> false;
         watch(Stage.LIVE, 2);
         assertThat(watch(Stage.LIVE, 3)).flatMap(ending -> ending.ends).containsOnly("PLAYED");
+    }
+
+    @Test
+    void aRootKnocksForItsFirstCopyAtTheShardThatKnowsItThoughItsLesserNeedsWereTurnedAway() {
+        start(SMALL_SHARE, 120, 160);
+        watch(Stage.LIVE, 2);
+        stage.transport.silentOrigins.add(Stage.ORIGIN);
+        watch(Stage.LIVE, 6);
+
+        assertThat(stage.sent(KnockDecoder.TEMPLATE_ID).stream()
+                        .filter(knock -> knock.read(new KnockDecoder()).need() == Need.FIRST_COPY)
+                        .collect(Collectors.groupingBy(
+                                knock -> knock.from(), Collectors.mapping(knock -> knock.to(), Collectors.toSet())))
+                        .values())
+                .isNotEmpty()
+                .allMatch(shards -> shards.size() == 1);
     }
 
     @Test

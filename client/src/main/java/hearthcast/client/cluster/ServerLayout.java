@@ -121,7 +121,10 @@ public record ServerLayout(
                 .filter(place -> onPort.size() == 1
                         || addresses(ring.shards.get(place)).contains(new InetSocketAddress(host, source.getPort())))
                 .toList();
-        return fitting.size() == 1 ? fitting.getFirst() : sources.size() == 2 * ring.schedulers() ? listed / 2 : -1;
+        if (fitting.size() == 1) {
+            return fitting.getFirst();
+        }
+        return sources.size() == 2 * ring.schedulers() && onPort.contains(listed / 2) ? listed / 2 : -1;
     }
 
     public Topology topology() {

@@ -49,6 +49,11 @@ final class OriginTurns {
     private long standingUs;
 
     private long shard;
+
+    /** The one that gave the pass. Only that vouches for a first copy. */
+    private long issuer;
+
+    private long knockedAt;
     private @Nullable Need knocking;
     private long overdueUs;
     private int unanswered;
@@ -62,6 +67,7 @@ final class OriginTurns {
 
     void onPass(long from, AnswerLayout.@Nullable Ration ration) {
         shard = from;
+        issuer = from;
         unanswered = 0;
         if (ration == null) {
             spacingUs = 0;
@@ -90,7 +96,9 @@ final class OriginTurns {
         if (knocking != null && now >= overdueUs) {
             knocking = null;
             unanswered++;
+            shard = knockedAt;
             moveOn();
+            issuer = knockedAt == issuer ? shard : issuer;
         }
         boolean mayStand = unanswered > 0 || (spacingUs <= AMPLE_SPACING_US && !isUnheard);
         if (spacingUs == 0 || takeHeld(now) || (mayStand && takeStanding(now))) {
@@ -98,8 +106,10 @@ final class OriginTurns {
         }
         if (now >= barredUntilUs[need.value()] && (knocking == null || need.value() > knocking.value())) {
             knocking = need;
-            overdueUs = now + Backoff.doubled(asker.overdueUs(shard, unanswered == 0), unanswered, LONGEST_KNOCK_US);
-            asker.knock(shard, origin, need, isUnheard, turn -> {
+            knockedAt = need == Need.FIRST_COPY ? issuer : shard;
+            overdueUs =
+                    now + Backoff.doubled(asker.overdueUs(knockedAt, unanswered == 0), unanswered, LONGEST_KNOCK_US);
+            asker.knock(knockedAt, origin, need, isUnheard, turn -> {
                 onTurn(need, turn);
                 waking.soon();
             });
@@ -118,7 +128,7 @@ final class OriginTurns {
         unanswered = 0;
         onTold(need, turn.waitUs(), turn.spacingUs());
         if (turn.waitUs() != 0 && need != Need.FIRST_COPY) {
-            // Demand is seldom even among shards. Only its own vouches for a copy.
+            // Demand is seldom even among shards.
             moveOn();
         }
     }
