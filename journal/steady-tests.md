@@ -13,3 +13,9 @@ A model read the tests of 0.5.0, and listed seven. No limit, workload or seed wa
 | T7 | `DemoTest`, the boxes' disks | A file was renamed between being listed and being read | `BusyFolder` begins again, so it skips none |
 
 With T4 went T21: that test counted its own interrupted calls as refusals, and now counts only those from before it closes.
+
+## A dead process's id
+
+`DemoTest.titlesAndCreditSurviveARestart` failed twice in whole runs of the tests. The second time only its name was kept, so the cause is inferred, and the queue now repeats each failure's first lines at its end.
+The test requires that no process of the demo outlives it, and looked them up by id. An earlier test had killed a box a minute before. Linux finds threads by such ids too, has 32,768 of them, and reuses them within that time:
+on a busy machine, 22% of random ids gave a live handle. The first mending only moved the look-up to before the demo's stop, which was still after the box's death. The handles are now taken when the demo is ready, while all are alive.

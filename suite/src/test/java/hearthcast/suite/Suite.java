@@ -27,6 +27,8 @@ final class Suite {
     /** Long enough for a job that has just started to show its load. */
     private static final Duration ROUND = Duration.ofSeconds(1);
 
+    private static final int LINES_OF_A_FAILURE = 12;
+
     private record Ended(Start start, Path log, long tookS, List<Result> results) {}
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -68,7 +70,11 @@ final class Suite {
                     skip.name(), skip.detail().lines().findFirst().orElse(""));
         }
         List<Result> failures = only(Kind.FAILED, results);
-        failures.forEach(failure -> System.out.println("ERROR " + failure.name()));
+        for (Result failure : failures) {
+            // Whoever sees only the end of the output should still learn why.
+            System.out.println("ERROR " + failure.name());
+            failure.detail().lines().limit(LINES_OF_A_FAILURE).forEach(line -> System.out.println("    " + line));
+        }
         System.out.printf(
                 "%d passed, %d failed, %d skipped%n",
                 only(Kind.PASSED, results).size(),

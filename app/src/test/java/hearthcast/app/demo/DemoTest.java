@@ -182,7 +182,7 @@ class DemoTest {
                     return false;
                 }
                 double lost = lostSources(viewer);
-                ProcessHandle.of(members.get(sender.get()).pid()).orElseThrow().destroyForcibly();
+                demo.members().get(sender.get()).destroyForcibly();
                 alive.remove(/* element */ sender.get());
                 Thread.sleep(1000);
                 seen.putAll(uploadedBytes(alive));
@@ -202,14 +202,10 @@ class DemoTest {
         demo.await("credit for the film", () -> creditedBytes(demo.succeed("ledger", "export")) >= filmBytes);
         String before = demo.succeed("ledger", "export");
         assertThat(creditedBytes(before)).isPositive();
-        // A handle knows its process from a later one, or a thread, that is given the same id.
-        List<ProcessHandle> processes = demo.info().processes().stream()
-                .flatMap(member -> ProcessHandle.of(member.pid()).stream())
-                .toList();
 
         demo.stop();
         assertThat(root.resolve("demo/demo.json")).doesNotExist();
-        assertThat(processes).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+        assertThat(demo.members()).isNotEmpty().noneMatch(ProcessHandle::isAlive);
         demo.startAgain();
 
         // Receipts that were still on their way may have been added since.

@@ -34,6 +34,7 @@ final class RunningDemo implements AutoCloseable {
             .followRedirects(HttpClient.Redirect.NORMAL)
             .build();
     private DemoInfo info;
+    private List<ProcessHandle> members;
 
     RunningDemo(Path dir) throws Exception {
         this.dir = dir;
@@ -47,6 +48,11 @@ final class RunningDemo implements AutoCloseable {
 
     DemoInfo info() {
         return info;
+    }
+
+    /** Those of {@link #info}, found while all were alive: the id of one that has died may be any thread's by now. */
+    List<ProcessHandle> members() {
+        return members;
     }
 
     /** Sends SIGTERM. */
@@ -120,5 +126,8 @@ final class RunningDemo implements AutoCloseable {
         Path file = dir.resolve(DemoInfo.FILE);
         await(DemoInfo.FILE, () -> Files.exists(file));
         info = Json.MAPPER.readValue(file, DemoInfo.class);
+        members = info.processes().stream()
+                .map(member -> ProcessHandle.of(member.pid()).orElseThrow())
+                .toList();
     }
 }
