@@ -85,3 +85,11 @@ The marks are 96 MB and 0.05. Nothing was changed for them. In a run just before
 So holding nothing ahead would still leave about 120. A tenth of the 6,600 classes are Jackson's, and a sixth are lambdas. Reaching 96 needs most of those gone too, or another runtime: Android's took 85 in an earlier trial.
 
 **Failed.** `set --fill-mbps 0` was meant to keep the box from copying the film. It still did in two runs of three, probably as a viewer's copies, which pass that budget.
+
+## Details, as of 0.7.0
+
+Its JVM flags trade speed for memory: it pauses for about 20 ms after every segment or two to collect garbage. With 0.2.0, about 85 MB was
+the JVM and its classes. A title takes 120 bytes, a cached segment 16, and the rest grows with the segments being played.
+
+On a full disk the box offers a smaller
+cache for ten minutes or until space is freed, and deletes segments to make room for its receipts and the month's count.

@@ -59,3 +59,19 @@ With 1,000 homes, 20,000 titles and 400 Mbps, a change takes 2 s. Homes of 0.4.0
 
 Polls, catching up, second tries, new homes and what a player waits for
 have a queue each, and the last gets at least half of the share.
+
+## Details, as of 0.7.0
+
+| Cap, with two schedulers | The directory gets | Each scheduler |
+|---|---|---|
+| From 30 Mbps | 2% | 0.84% of the cap |
+| 12 to 30 Mbps | 5% to 2% | 32 KB/s |
+| 1.5 to 12 Mbps | 5% | 4 to 32 KB/s |
+| Less | 11 KB/s, and origins whatever is left | 4 KB/s |
+
+A control replica gets an eighth of what a scheduler does, and at least 1 KB/s. Those least rates hold under any cap, even 0, so that revocations and changes of key
+still arrive. A scheduler also keeps to 4 KB/s until the others have made room for it, and after a start until control or most schedulers and ledger replicas vouch for its share.
+Answers to homes' reports, and errors, come out of the same share; past it the connection is closed. Only the 400 for what is not HTTP passes no limiter.
+The share of a scheduler that is removed or moved stays held until it confirms that, or until `apply --stopped`.
+
+A server sustains 80% of its share and counts headers, but not retransmissions. What a player waits for gets at least half of the share. A request that would wait over 1.5 s gets 503, or no answer if even those are too many. Under a small cap, polls are spaced further apart.

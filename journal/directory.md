@@ -93,3 +93,14 @@ serves throughout an upgrade. A server with no IPv4 takes a number from 0.0.0.0/
 ## Details, as of 0.6.0
 
 If no scheduler will do, homes try those in `join.json`, and control within 100 polls. The directory lists control too. Only homes that prove their enrolment, as they do from 0.6.0 on, are told of changes at once.
+
+## Details, as of 0.7.0
+
+- **Homes** in a small fleet are told of a change at once, up to 400 on each scheduler, and poll only every 10 s. `publish`, `unpublish` and `purge` return once those homes act on it, or have been silent for 4 s.
+  The last two, and `set`, name the schedulers of homes that fell silent, and exit with 1 if others have not confirmed within 10 s.
+  The rest poll when the scheduler says: 200 a second, and beyond 60,000 homes evenly over 5 minutes, after a power cut too. Any home asks at once for an unknown title, ladder or origin.
+  They leave a scheduler that has not heard control for 20 s, unless it hears all the others.
+
+A home fetches a title that it does not keep, with proof that control signed it, when a player or a shard names it. If its scheduler is silent for 0.4 s it asks a second, then one of another region, and in a fleet of
+
+A home acts on a new version's revocations and keys at once. After a large change it goes by each title's earlier listing until it has the new one, across a restart too.

@@ -43,3 +43,11 @@ a live MPD has segment names of the gateway's own.
 
 **Who counts.** Only homes know what was played. They already poll a scheduler over TCP, paced to 200 a second, so each follows its poll with
 a sealed report. That works without UDP, keeps the counts through an outage, and leaves the shards' threads alone. A home can lie, and nobody is paid by it.
+
+## Details, as of 0.7.0
+
+`set --fallback` takes the top manifest, or its folder, to which it adds that name for the titles that origins have. It asks for up to 32 of the URLs. A title's own fallback is kept by its new editions.
+
+A player takes a long refusal for a dead box, so only those that obey HLS content steering are told of the fallback. When the cap or a shortage refuses, they are told within 2 s not to use it. A replaced edition has no fallback, since the CDN may have a later one's files in its folder.
+
+What a scheduler counted just before it died is in the others' `hearthcast_scheduler_played_bytes_heard_total`, and reports that had no answer are in `hearthcast_scheduler_played_bytes_unconfirmed_total`, which makes the upper end of a range.

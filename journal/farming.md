@@ -43,3 +43,7 @@ A live segment counts as 32 MiB, or 16 if an earlier release listed its track. O
 
 A run's grant is worth
   twice its segments and 12 more, each at the size of the largest, and a channel's 64 leases.
+
+## Details, as of 0.7.0
+
+Neighbours who share only a carrier's address earn as usual, and so do homes on a scheduler's loopback. This rests on what homes say of their routers, and one that cannot name its router earns. `scheduler_leases_unpaid_total` counts the unpaid grants.

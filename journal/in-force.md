@@ -40,3 +40,22 @@ is made before the log and not in it, because 0.2.0's logs hold revocations of s
 ## Details, as of 0.6.0
 
 Homes' ids go on from the calendar, at 1,024 for each second since 2025. So they never repeat, if control's clock is right and homes enrol more slowly than that on average between two restores.
+
+## Details, as of 0.7.0
+
+Of `set` and `apply`: control replicas, and a ledger group that the command adds, do not count as silent. `revoke --undo` does not need every server. `purge` keeps a note, `purge-*.unfinished`, in the cluster folder until it passes. A moved origin gets its share once most schedulers and ledger replicas know of the move; until then it is unhealthy, and `apply` exits with 1. A ledger group can also be added by `apply` first, and started from the `data/` folders that it makes.
+
+After a restore of control: present data goes to `replica.before-restore-*`, which is inside `replica/` if that is a link or a mount point. `status` tells if a server that returns knew a lower cap. Until all have returned, `purge` and `unpublish` take any name.
+
+| Since the backup | After the restore |
+|---|---|
+| Keys | Those of the last rotation, less any that were ever retired. Homes in an epoch that is lost, or that a later rotation did not know, must enrol again. |
+| A new enrolment token | Stays in force, from `join.json` if need be. If 0.5.0 made it and most servers' disks are lost, nobody enrols until `rotate-keys --enrolment-token`, as `status` says. |
+| A table of ISPs | Taken from the schedulers. If all have lost it too, none starts until `isps load` or `isps clear`. |
+| Homes that enrolled | Carry on |
+
+A restore skips the ids that titles may have taken since: about 300,000 of the 8M for a backup that is a day old, and 262,144 more unless most servers have kept their directories. Unless most have also kept running, publishers before 0.5.0 are refused from then on.
+Should an id still come twice, homes play only the listed edition, and boxes and origins delete the other.
+
+Homes' ids never repeat, if control's clock is right. For that, at most 1,024 homes a second enrol after a restore, on average.
+`revoke` cannot tell which of the skipped ids were given out, and accepts them all.

@@ -54,3 +54,13 @@ replacement of the certificate took 1.6 s, and a live stream lost none of the 20
 Retiring a manifest key keeps every title, because origins' manifests are signed again, but not the boxes' copies. Keeping those needs either a
 way to fetch a signature alone, or a list of each title's old manifests under the new key; both change the peer path, and neither is built. So
 the manifest key is the one kind that is not retired by default.
+
+## Details, as of 0.7.0
+
+A home gets its pass as it enrols, or at its first start after an upgrade, and a new one within six hours if the directory key is replaced.
+The old pass stays good for the epochs that had begun by then, unless you replace it with `--directory-key --stolen`.
+
+After a theft, add `--stolen`, and retire early: until then the thief can exchange any home's old key. That drops every earlier key, so their receipts expire, and a directory key that was replaced before the present epoch vouches for nobody.
+If a restore has lost the latest epoch, the one before it is dropped when a server or a backup brings the latest back.
+
+Both signing keys sign each step of a replacement, so the thief of one cannot name its successor. Any server gives the steps to anyone. The certificate holds at any address, and its authority's key is discarded at once. A home can claim only a global IPv6 address or a private LAN one.

@@ -75,3 +75,26 @@ schedule, in batches of 5.2 receipts with 1% repeats. Every verdict and balance 
 
 On three 8-core virtual machines with 2M accounts and the load on a fourth, one search held 369,000 receipts a second for 15 s. No machine was over 45% busy, and their tunnels are the likely limit.
 At 260,000 a second, the leader's power was cut, and later its successor was cut off. The longest silence was 1.1 s, and all 26 million receipts were counted once.
+
+## Details, as of 0.7.0
+
+These are three runs of a build of 0.3.0 with `--rate 4200000 --seconds 25`, which is about its limit, on one 32-core AMD EPYC virtual machine shared with the load.
+The fixes of 0.4.0 and of 0.6.0 each cost about 6% of the receipts a CPU-second, and a commit now takes 3 to 7 ms longer.
+
+| Measure | Median | Range |
+|---|---|---|
+| Receipts per CPU-second, all replicas | 391,000 | 351,000 to 405,000 |
+| p99 | 104 ms | 87 to 1,078 ms |
+| All three killed, until it answers (files in the page cache) | 24 s | 13 to 28 s |
+
+On three 8-core virtual machines, that build held 369,000 receipts a second, probably limited by their tunnels. At 260,000, losing the leader cost at most 1.1 s.
+
+On a busy 32-core Xeon, version 0.2.0 took 6 s for an export, 11 s for a backup, 12 s to refill a wiped replica and 23 s for a restore.
+
+`bench ledger --cluster DIR --rate R` loads a running cluster from any host, through outages of up to five minutes, then audits it.
+It prints the longest silence as `gap_ms`. Its accounts,
+in region 255, stay for good, so it refuses a ledger in which a real box has earned. An export that has a real box leaves them out.
+
+Real boxes of 0.5.0 made 0.35 receipts a request, with separate sound and two thirds of the viewers live; a simulated crowd that has just joined makes 1. For 2.75 million requests a second, that is 1.9 million receipts with separate sound.
+
+For credit to come within two minutes, a total that is still growing leaves its box 93 to 118 s after its first lease. A fifth export or backup at once cuts off one that has read nothing for 20 s.

@@ -70,3 +70,14 @@ The test's limits, workload and seed are unchanged.
 **That is not shown to help.** The next full run failed the drill again, with 21,125 refused and 52,250 downgraded, and all promises kept. The hypervisor took 16 to 37% of the CPU while its viewers watched (`vmstat`'s steal), and 43 to 61% soon after,
 against 0 to 6% in the trials above. The failure before it may have had the same cause: the machine was 88% busy, and the drill accounts for 72%. `LoadMeter` does not report steal, and should.
 The deeper fault is that homes short of CPU do more work, so that a few bad seconds last for the whole drill. 0.6.0 does the same.
+
+## Details, as of 0.7.0
+
+A long class is spread over several JVMs, unless it has `@TestMethodOrder` or `@Execution`.
+
+Where the cores are too few, or the system is not Linux, real-time tests run one at a time and alone.
+They can fail on a machine that is busy with other work. A test without a `@Timeout` of its own gets 15 minutes. One that needs what
+the machine lacks, such as IPv6 or namespaces, is skipped, and `./hearthcast test` prints why.
+
+The known issues' scripts run side by side, one for every three cores,
+each with its own network, mounts and processes. A script is ended after 7 minutes, or after 5 more than the "Takes N minutes" in its docstring.

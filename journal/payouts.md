@@ -51,3 +51,21 @@ Until it is reconciled the ledger closes nothing, and notes each receipt. While 
 `--index` and found `latest.backup`, it drops the notes instead, and can then take no other close's file.
 
 `reconcile` asks for `--accept-loss` when: `latest.backup` or the periods' own files show that the last close followed the restore of an older backup, or it may have, since the backup is from before 0.4.0, or no named period has a file from 0.6.0 or later; or a group lost a close by other means, such as old disks.
+
+## Details, as of 0.7.0
+
+Repeating `close` only finishes an interrupted close. Several at once take turns, each waiting up to ten minutes. A name that differs from an earlier one only in case is refused.
+
+Ledger commands refuse a `cluster.toml` that lacks one of the cluster's groups. `close` and `backup` reconcile by themselves if `latest.backup` has a period that the backup lacks, and the folder lacks none that the first group has closed.
+
+A group that is newer than the backup
+keeps its data, and starts empty only if all three replicas have none; with `--index`, say so with `--all-lost`. Another cluster's backup is refused.
+
+If a period was closed after the backup, the ledger goes on from `latest.backup`: its balances, its open credit, and its memory of
+which receipts were paid. A restore without `--index` takes that file at once; otherwise `reconcile` sends it.
+
+| Option | Needed when | Means |
+|---|---|---|
+| `--accept-replays` | A period named with `--paid` is not in `latest.backup`. It counts as having paid all that the backup held open, and no period closes until the file is found. | Close anyway. A receipt that it paid and a box sends again is paid twice. |
+| `--accept-loss` | The last close followed the restore of an older backup, or the files cannot rule that out, as with those of 0.5.0 or earlier. Or a group has lost a close, as through old disks. | Go on from that close, and give up the credit that only this group held. |
+| `--closed-after-backup yes`, or `no` | The backup was taken during an unreconciled restore; or a group has closed no period, and one named with `--paid` has no record of its groups. | Whether any period that it lacks was closed after it was taken. |

@@ -186,3 +186,53 @@ Raft's leader makes every call, so a firewall rule on its inbound ports left it 
 
 Promise 4 does not rest on any of this: a leader may step down at any time, and no vote or acknowledgement has changed. The call is a handshake on the Raft port and a connection to the admin port, so it needs no disk.
 A ledger leader whose UDP port alone is shut is not noticed this way.
+
+## Details, as of 0.7.0
+
+`/health` gives the state, and for a stuck replica the remedy. `WAITING` has not heard both peers or cannot write, `CATCHING_UP` is loading,
+`FOLLOWER` and `LEADER` serve, and `FAILED` could not apply an entry or read a snapshot.
+
+| Failure | What happens | The operator |
+|---|---|---|
+| The leader can call out, but neither follower can call its Raft or admin port | It stands aside after about 10 s, and says why in its log. | Mend the firewall |
+| Calls are slow, as on an overloaded host | Elections wait up to eight times as long, until calls are fast again. | Nothing |
+| A disk is full | It rejoins when 16 MiB can be written. One peer is enough for that. | Free space, with no restart |
+| A disk hangs | After 4 s without storing an entry it is unhealthy. A leader steps down, unless the other disks are no faster. | Mend the disk |
+| Disks are slow | Commits and elections take longer: on 0.7.0, most of a minute for an election at 3 s a sync. After 16 s without a commit, the leader is unhealthy. | Mend the disks |
+| Only some were restored | The restored ones take no log from before, and wait while another has one. | Restore the rest, or empty the odd one |
+| A disk is from before a restore | No replica can start beside it. | Empty it. If there are two, then run `recover` on one. |
+
+Only the owner of `replica/` can open it.
+
+| In `replica/` | Holds |
+|---|---|
+| `identity` | Format version, group and index. A replica refuses another's folder. |
+| `cluster` | The id of the cluster in which it has run |
+| `founding` | After a restore, a random share. The three shares tell this restore from any other. |
+| `lock` | Keeps a second process, and a restore, out while the replica runs |
+| `snapshot` | The cluster's id and the state as of one entry, with a CRC-32C |
+| `snapshot.tmp` | The next snapshot, or the previous one's space |
+| `log/` | Ratis's checksummed entries, term and vote |
+| `acknowledged` | The index of the last entry that the replica has acknowledged, with a CRC-32C |
+| `lost` | Present until a loss is made good |
+| `waiting`, `recover` | How `recover` reaches the replica |
+
+An entry is flushed on the leader and one follower before it is acknowledged, and then so is `acknowledged`.
+
+A replica takes a snapshot, beside its work, once the log has grown by twice the last one's size: 128 MiB to 1 GiB for the ledger, 16 MiB for
+control, and at most 50,000 entries.
+
+| Limit | Value | Past it |
+|---|---|---|
+| Silence from a peer | 3 s, or 32 s for a batch while beats are answered | Dialled again |
+| Connections | 64 in a handshake, 32 after it | The oldest is dropped |
+| Log in memory | About 112 MiB | Read from disk |
+
+- An 8 MiB batch must cross in 3 s, so links need 25 Mbit/s.
+- The leader keeps its log for a follower that has fetched its snapshot, until that one has caught up or stood still for 30 minutes.
+  It stops sooner if its disk has no room for another snapshot and log, and the follower then starts again.
+
+    mvn test -Dtest=ProcessFaultTest -Dreplica.seed=2 -Dreplica.rounds=6
+
+This puts real processes under load through a 62 s pause, bad disks, kills, failing writes and a cut-off leader, then checks that each
+acknowledged command is in the log once, at its place.

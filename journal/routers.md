@@ -19,3 +19,7 @@ Open boxes are scarce, so their score is cut for viewers who could use others, a
 
 Real kernels' routers agree with the model: see `peer-transport.md`. They also showed a fault that the simulator had not: a viewer that had fallen back on the origin asked only one
 of a shelf's two shards, and stayed on the origin for good after its box's router rebound.
+
+## Details, as of 0.7.0
+
+`status` fails if, over three minutes, under a quarter of connections succeed, boxes meet next to none of 100 asks, or 20 asks find none lending. After uploads were off, the first box gets 30 s to come back, and the rest three minutes.

@@ -121,3 +121,14 @@ Nothing was found of a cluster with no homes, of a healthy one, while the homes'
   Also demanding that the origin use little of its own share adds nothing: with even shares, a quarter of another's bytes is at most a quarter of its own share. So the share goes where it can be used, and the harm is the alarm.
 - Within one network there is only the majority of those that came first. A fault that hits a few homes of a single address is not named.
 - One hidden ledger replica of three, or one of control, harms nobody and is not named. Nor is a failure to renew keys.
+
+## Details, as of 0.7.0
+
+Homes can lie, so each network (a /24 or /48) has one vote. A complaint is believed if it comes from:
+
+- three networks or more, that are a fifth of those that need the server, and that another server of its kind serves; or
+- most networks, if they are three or more, or the server's own counts show that it serves next to nobody. For refusals, origins must count a shortage, or that no upload of theirs is acknowledged.
+
+So one liar can raise an alarm only about an idle server that no other network needs. An origin is idle if it starts no upload, or has at most a quarter of both the most uploads and the most bytes of any. A ledger group is judged as a whole.
+
+An origin is `slow` if homes get four times as much from another; they then keep away for up to three minutes. An origin is held back only while another serves homes. It gets its share again once homes reach it, when it restarts, and for a trial every ten minutes. After a relapse it waits a minute, and then twice as long each time.
