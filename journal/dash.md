@@ -59,3 +59,12 @@ After an encoder's restart: A period waits up to five segments for sound or pict
 While a channel's source or origins are down, players get its last manifest. After half its window, the gateway gives an MPD a deep window and its last period an end, which dash.js needs to go on later. Players keep that MPD until the channel has caught up, or has run for half a window (30 s at most).
 
 In a live MPD, each period's representations take over the last one's tracks. A period with no start yet waits for one.
+
+## Details, as of 0.7.0
+
+A live MPD is rewritten as a timeline of what is published, three segments behind the edge, or four for a low-latency one without a timeline whose parts a player does not get. An ad that it lists ahead of time is published as its time comes.
+
+An MPD ends when it turns static, or when the time of its `mediaPresentationDuration` or `availabilityEndTime` comes. Without a `minimumUpdatePeriod`, its last period's `duration` or `endNumber` ends it too.
+A source that is down then is waited for as long as its window lasts. Where the clock numbers segments, the publisher follows a `UTCTiming` that is `direct`, or `http-iso` or `http-xsdate` on an allowed host.
+
+A remote element keeps its own content if its link is left out, gives nothing or, live, fails.

@@ -38,3 +38,8 @@ There is no reading ahead from the source: boxes stock every 128th segment, so i
 ## Details, as of 0.6.0
 
 An origin reads an in-place title's manifests again only every 5 s while that does not help.
+
+## Details, as of 0.7.0
+
+After a read from an in-place source has timed out, the next reads from that host get 45 s, and 30 s to begin, until one is quick. An origin rereads a title's manifests at most once a second.
+When a title is published from a new URL, no URL changes until all files have been compared. A new control leader counts the idle times of editions anew.

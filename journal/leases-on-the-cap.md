@@ -65,3 +65,14 @@ If just half of the origins are gone, those that were absent or standing back st
 
 A share can be moved like this only after its origin has told control that it keeps to leases. An origin does so within about a second of its first start, and again
 when schedulers or ledger replicas are added, removed or moved. So one of 0.4.0, or one that has never run, keeps its share, and in an upgrade nothing moves until more than half are new. Do not take an origin back to 0.4.0.
+
+## Details, as of 0.7.0
+
+An origin needs two replicas of control. Failing that it needs half of the origins, itself included, or more than half to pass its even share.
+
+With two origins, what one gains while the other takes no requests is leased, so the other has its half about 12 s after the first is lost. Getting it back after catching up needs control.
+
+A restored control that resumes without most servers cannot know whether shares had moved to the silent origins.
+If they may have, and could still renew them, it gives no origin a share until those are back, or are retired or moved with `--stopped`.
+A share is also held for a silent origin that only control's `cluster.toml` lists. If that never ran, take it out and run `apply --stopped`.
+While most schedulers and ledger replicas are silent, all is held for an origin that only they may know of. Those with empty disks count as silent if an origin's is lost too, and a scheduler is silent or an unlisted server calls control. `--stopped`, on `control resume` or `apply`, is your word that none runs.

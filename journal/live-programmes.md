@@ -94,3 +94,30 @@ A publisher that cannot shut the last one out at every origin may have missed in
 at the newest segment, 100,000 numbers and 1,000 discontinuities or period ids further on, and as far again for each 12 hours since the last index that it knows. Playlists without dates get some.
 That drops an event's past while it runs. After its end, the publisher sends all that its encoder lists as a new programme, which replaces the recording only once it is whole and has all of that.
 hls.js, dash.js and ffmpeg's HLS reader play on, and Shaka Player's HLS waits about three segments. An MPD's times go by the clock, so a home that was cut off with the other publisher sees its last period replaced.
+
+## Details, as of 0.7.0
+
+| Event | What players see |
+|---|---|
+| The window is over a minute long at the start | The newest 40 s first. An HLS playlist lists the rest at once, back over 64 different keys and maps, while the publisher reads it, also after a restart. A request for an unread segment waits, and then gets 503. An MPD gets the rest once all is read, for new players. |
+| An HLS source's mirror lags, even across a restart or a takeover | Each segment once. Players may learn of an encoder's restart four segments late. |
+| A playlist slides without raising its media sequence | The numbers that it should have had, unless they serve as IVs for its encryption. |
+| The encoder skips a few numbers | Up to 31 gaps that take no time, so that a fallback has the same numbers. In a title with a fallback, an encoder that goes back a few gets gaps too. VLC gets 204 for each. |
+| A playlist or MPD is found finished while others run | Nothing of it, until it is written again or all have ended: it may be the last event's. |
+| A lone media playlist becomes a top playlist | The top playlist, after three segments. Players have to load it again. |
+| The top playlist becomes a media playlist that runs, and the rungs stop | That playlist, after a minute, since it may be a slate. Players have to load it again. |
+| A key or map changes under its tag | Each segment with its own. |
+| The ladder changes | The new one. Rungs that lag at the start get 20 s. |
+| One playlist or representation hangs or dies | The others go on, and end without it. A recording's top playlist leaves such a rung out. If it returns after its window has passed, it jumps to where they are. |
+| One stream restarts, and its backup does not | A discontinuity in both, so that they count alike. |
+| A segment, or its key or map, is missing or refused | A gap, once a later one is there. |
+
+| Plain `--live` finds | It publishes, in a new edition |
+|---|---|
+| A running channel | The same programme, from its last index. Any other plain publisher exits. On another encoder, players get a discontinuity or a new period, and as much of its window as they have missed. |
+| A channel that has ended, and a finished encoder that repeats its recording's last segment, or lists only segments of it | Nothing, unless the encoder runs again within `--end-after-s`, or has all of the recording and more, with the same keys and maps. That replaces the recording once it is all sent, or exits with 1 and changes nothing. It exits with 2 if encoder and recording differ before that last segment. |
+| The same, but the channel was left without an end, however long ago | The rest of that programme, and its end. |
+| Either kind of channel, and an encoder that has not finished, and so may have died | Nothing, until it makes a segment. |
+| Either kind, and a finished encoder with other segments, whose last, or a playlist, cannot be read | Nothing. It exits with 1. |
+| A finished encoder, and a silent keeper that may have the channel's end | The rest of that programme, if its past can be kept. Otherwise it exits with 1. |
+| Any other channel that has ended, or one that has stood still for ten minutes, has lost its last index, or shares no media playlist or MPD with this one | A new programme. Players of the old one get its end if it has one, and otherwise 404. |

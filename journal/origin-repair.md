@@ -46,3 +46,32 @@ A home avoids an origin that fails it. If its shard names only origins that have
 | `publish` of 96 MB through a 12 Mbps proxy, cut for 6 s, then killed and run again | 101 MB on the line |
 | `publish --live` against the demo, from a finished 1 MB segment to its index on the origin's disk | Median 22 ms, at most 38, of 21 |
 | An empty origin, from its start until healthy: 5,300 small titles, 17,206 segments | 10 s |
+
+## Details, as of 0.7.0
+
+| When | `publish` |
+|---|---|
+| An origin is down, frozen or full | Moves to the next, within about 3 s. Before it commits, it gives each origin in reach whatever that one lacks, and warns of any that is left to catch up. |
+| An origin's disk hangs or is slow | Moves to one whose disk is four times as quick, once a write has taken 2 s. A live stream moves at 0.25 s. |
+| An origin's disk has not answered in 10 s, and another's is well | A live publisher or standby takes that origin for down. Any other waits only half a second for it. |
+| More arrives than the origin has heap for | Waits its turn, and after 10 s tries the next origin. Live editions go oldest first, so the newest channels are the ones to fall behind. |
+| The line is slow | Sends slices of a few seconds each, so no request times out. |
+| The line breaks, or no origin answers | Keeps trying for two minutes, and goes on from the last slice. At its start it waits 10 s for a first answer. |
+| It is killed, or gives up | Run it again within a day, and it sends only what is missing or has changed, if its files have the same names and sizes. It takes a new id. |
+
+| The origin | Health | Viewers |
+|---|---|---|
+| Lacks a few segments or keys, or finds one damaged or unreadable | Unhealthy until mended | Get it from another origin, through this one |
+| Has yet to copy a live window or an event's recording from another | Unhealthy until it has | Get it from the other, through this one |
+| Cannot tell whether a live title went on, since its publisher has gone and another origin is silent | Unhealthy, naming that origin | Are served what it has |
+| Has only the first part of an event whose end control has heard of, about 15 s after it | Unhealthy, with the count | Are served what it has |
+| Lacks URLs that were published with `--one-copy` | Unhealthy until it has them, or the title is published again | Are served from the earlier URLs |
+| Lacks over 1% of the on-demand catalogue more than another origin does | Unhealthy, `taking no requests` | Are sent to the others |
+| Lacks what no origin in reach has | Unhealthy, with the count | Are refused that segment, and served the rest |
+| Has waited 10 s for its disk to read or write | Unhealthy until it returns | Are sent to the others, if one is well |
+| Has restarted, with titles in place | Unhealthy until it has taken any newer URLs and headers from another | Are served |
+
+`publish` sends each segment to one origin, the first that works in that title's order, so it follows origins that are added or moved while it runs. That origin stores it durably and passes it
+to the others, or a channel's other keepers, before it answers. It waits at most 1 s for them on a live stream; one that was left out catches up by itself.
+
+An upload with `listed=1` gets 503 from an origin that has restarted, until one that has since been sent an index confirms the term. The answer of `/origin/term` has a `circle`, with a bit for each origin that a claim must reach.

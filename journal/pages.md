@@ -139,3 +139,12 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - HLS encoders are taken to be equally far from the event. One that had fallen behind before it died, or whose playlist a cache held back, costs the difference. So does a rung that was read more slowly than the others.
 - A rerun mends nothing of a recording that two encoders made.
 - An ended or abandoned channel that lacks a page gives way to a running encoder, but not to a finished one, since the page may only be out of reach.
+
+## Details, as of 0.7.0
+
+**A player keeps the start that it joined with,** by `hearthcast-start` in its URLs. Those who join later, and the recording, also get the past: renumbered, and with what the encoder lists of the time that was passed over.
+That time is measured on the origins' clocks, so publishers' calendars need not agree. In DASH, the encoders' own timelines say it.
+
+A long live index keeps its past in **pages**, which never change: 128 KB of a manifest, or the places of 512 segments. Boxes serve them. A player that joins needs those of its
+manifest, and one that goes back the others. The publisher keeps an event's past packed: 70 MB at 259,000 segments of HLS, on 0.7.0. It needs 2 KB of heap a segment
+for a moment at a takeover or a new edition, and throughout for a sliding window or a title with both HLS and DASH.

@@ -49,3 +49,8 @@ in a header, cookie or parameter with a name such as `Authorization`, `token` or
 Short ones, from 4 characters on, are looked for only in a private source's names, ids, cues and links, and count if they are called a token, secret, password or authorization, or it denies a caller without them.
 
 Of key servers: On demand, a query that such a server ignores is dropped.
+
+## Details, as of 0.7.0
+
+A private source's fetched files are numbered, with a well-known extension. Live, a digest under the manifest key stands for the number. Comments are dropped.
+A fetched package's keys are not copied by default because a source may admit the publisher by its address.

@@ -51,3 +51,12 @@ In one run with dash.js, a watcher played 20.5 s of the 21 around a join, and th
 - Those who watched the earlier programme have to reload, since its numbers are unknown. A standby therefore still waits 30 s first.
 - The join is a leap, with its costs: ffmpeg and VLC stay in their period of an MPD, and watchers can go back only after loading again.
 - A page that every keeper has lost, while no publisher had it in memory, loses the whole prologue.
+
+## Details, as of 0.7.0
+
+If no origin in reach has an index, a standby leaps after 5 s from the last that it read, which it renews every 10 s. It keeps a past of a minute or more unless every keeper has lost it.
+After a leap over lost segments, dash.js may have to reload. If the lost past began on another encoder, the present one's takes its place; in HLS, if that is as long.
+
+A publisher that has read no index, or lacks a page, begins a new programme, for which players reload. A standby first waits 30 s if a keeper is away. When the keepers return, it puts the event's past before its own, with a leap.
+If the event ends first, players get the end, and the publisher keeps waiting. It may be stopped: the past is kept, and the same command joins it later.
+The last moments before a leap are joined likewise, if only an absent origin had them, but the publisher does not wait for those after the end.

@@ -145,3 +145,13 @@ Under a cap of 0 a ledger replica that lost control fell to 300 bytes a second, 
 - Under about 0.3 Mbps a scheduler, a floor also depends on how many schedulers there are, and one that has not heard of a new one may take a little more than origins leave.
 - Drills do not record enrolment or the ledger's answers.
 - The JDK's server answers what is not HTTP with a 400 of its own, and `Expect` with a 100. Neither passes a limiter.
+
+## Details, as of 0.7.0
+
+| When | Then |
+|---|---|
+| A sender dies or is cut off | Its floor is not used for content. A replica that is also cut off from control keeps to the least, but for the ledger under a cap of 0. |
+| A sender hears no origin | It keeps to its floor, or to nothing in its first 2 s |
+| An origin starts | It sends a quarter of its share until it has heard every sender, for 3 s at most |
+
+A sender reserves for 2 s at a time. Past its limit a shard sheds asks and greetings, and control hangs up on a home that has waited 3 s. Under a cap of 100 Mbps, no scheduler's floor passes a ninth.

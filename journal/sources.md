@@ -57,3 +57,11 @@ A plain-text error sent as `text/plain` or as video is not recognised.
 ## Details, as of 0.6.0
 
 Of live keys and maps: Over HTTP they are read again after a discontinuity or a pause.
+
+## Details, as of 0.7.0
+
+**The URL that you give lasts.** `publish` sends the tokens that the source puts in URLs, variables or cookies, and adds the top URL's query, on its own host, to requests that are denied
+without it. When one expires it reads the manifests again. Live, it stays where a redirect or `Location` led until that fails.
+
+On demand, a file takes up to five requests, each with 20 s to answer. Live, two segments of a rung take about seven, each with a segment's time, from 3 to 20 s.
+`--public-urls` takes a few more, to test the files' queries.

@@ -34,3 +34,8 @@ pause announced a discontinuity that no player would see, before it learnt that 
 ## What was wrong
 
 "Origins take each key once" is no fence with two origins. See [takeover.md](takeover.md).
+
+## Details, as of 0.7.0
+
+A waiting publisher reads only manifests. It takes over with segments that continue the channel's last one, or that it saw appear since, so an
+encoder that stopped earlier gives players nothing and ends nothing. If the channel ends while its own encoder runs, it starts the channel again.
