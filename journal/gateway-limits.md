@@ -49,3 +49,18 @@ A count that is saved after sending cannot hold on a disk that takes no writes, 
 later months kept a box that boots in 1970 honest, but stuck one that had once seen 2037. Folding the count back when the calendar
 retreats would lose it when a stale clock is corrected. So each month seen remembers where it began in one growing total. A
 calendar that is wrong by less than a year ahead cannot be told from a box that was off, and gets a fresh month once.
+
+## Details, as of 0.7.0
+
+| Subject | Rule |
+|---|---|
+| Tokens | A playlist's query is added to its URIs that lead back to the gateway, never to another host's. `CMCD` and `_HLS_` parameters are left out. In a `BaseURL`, ffmpeg and mpv get `;hearthcast;` for each `&`, which they cannot read there. |
+| Editions | Those URIs also get `hearthcast-edition`, so a player finishes on its own edition. It has the id and half of the nonce; the id alone will do. Without it, a URL means the newest. A live MPD's segment is also found in its programme's newest edition. |
+| Live programmes | A live player reloads under `hearthcast-programme`, and so follows its programme from edition to edition and never gets the next. A top playlist puts it in its URIs, and an MPD in a `Location`. A running media playlist that has no top playlist redirects to its URL with it, unless the request has no `User-Agent`. A rung of a ladder redirects only browsers, ffmpeg, mpv, VLC and GStreamer. |
+| Reloads without that parameter | The gateway knows such a player by its address, `User-Agent` and URL, for three segments and 30 s after its last reload. It gets its own programme's end once, or 404 for 5 s if that was replaced before its end, and then the newest. ffmpeg stays at an MPD's end until it is started again. |
+| A channel's end | A page's HLS playlist gets the last segment together with the end, as Video.js needs. ffmpeg and mpv get 204 past an MPD's end, which stops them. |
+
+A range starts once 4 MiB of it are verified or 2 s have passed. If a later segment cannot be had, the answer waits 45 s for it,
+with a byte every 7 s, unless it is for a page's script. Then the connection is dropped, which is a known issue.
+
+If a running channel's newest playlist cannot be had, the old one is served for 15 s, and its segments still play. After that only a player that is over 15 s behind its end gets it; others wait or get 503, unless the channel has stopped with its origins. A home that cannot reach those serves the old playlist for ten minutes, since players wait out an outage on it, and gives 503 for a name that it does not list. A recording plays on.

@@ -74,3 +74,18 @@ It pays where nothing can be read ahead. Its cost is the start: waiting for the 
 
 `double-storm` has not been run with it. One run shrank its fleet and cap twenty times, but by mistake not its live crowd. In that overload `library` refused 24,356, and `gateway` **52,117**.
 They differ there only in following the index, so that seems to compete with the lowest rung. It has not been traced.
+
+## Details, as of 0.7.0
+
+| URL | Gives |
+|---|---|
+| `/NAME/master.m3u8` | The published ladder. For players that are offered it, the automatic stream comes before its rungs, as a copy of the top variant with one bit a second more. A page's script also gets such a copy before each middle rung, which gives that rung or a lower one. |
+| A live MPD | For a page's script, such a copy after each representation that has a lower one, with `-auto` after its id |
+| `/NAME/hearthcast-auto-master.m3u8` | The automatic stream in place of its rungs. All else stays as published: a ladder that has none or on which the player is known to fail, a rung with another codec, and a playlist without a top one. |
+
+VLC is offered no automatic stream in fMP4, but gets such a URL for the first segment after a discontinuity in fMP4, always with that rung's own bytes, since it would quit without the initialisation. It is shown a gap only once a segment follows.
+
+The fallback's pathway has the published rung in each automatic stream's place, and redirects lead there too. In fMP4 a segment is redirected to the rung that the home
+gave that player last, since it has that one's initialisation. Players with one address and one user agent count as one. If that answer broke off, or the segment's page is not at hand, the request is refused. The second URL itself is never redirected, and names no second pathway.
+
+A live player that has run low after a wait gets the lowest rung at once, until it has caught up. In fMP4, each segment begins with its rung's initialisation, and the stream's map has a URL of its own.

@@ -76,3 +76,21 @@ An ad stitcher's playlists played in hls.js and Shaka Player for 60 s without an
 - Without `CLOSED-CAPTIONS` in the top playlist, Shaka Player first reads three old segments, and played 3.2 to 6.1 s behind. The rig's source states `NONE`.
 - While a full segment awaits its index, and in a browser's first playlist, there is no preload hint, though the specification's profile for servers asks for one.
 - There are no delta updates, so a long window is sent whole for every part. ExoPlayer and Apple's players have not been tried.
+
+## Details, as of 0.7.0
+
+| Source | What is read |
+|---|---|
+| LL-HLS, by URL or in a folder | Parts as files or byte ranges, with blocking reloads if offered |
+| CMAF DASH with a `SegmentTemplate`, and `availabilityTimeComplete="false"` or an `availabilityTimeOffset` | Chunked answers, or local files as they grow, in place or as `NAME.tmp`. Short chunks are gathered into parts of about 0.5 s. |
+
+| When | Then |
+|---|---|
+| An HLS encoder restarts in mid-segment, or a standby takes over on another | The parts so far become a short segment, so that their number names nothing else. If origins no longer have them, a gap. |
+| Blocking reload | Held until it has `_HLS_msn` and `_HLS_part`, or for three target durations or 7 s. 400 if those are malformed or too far ahead. |
+| Part | Held until it is published, and 404 if it never is. One that is lost or old is cut from its segment. |
+| MPD | Given a `ServiceDescription`, and a delay of three parts and 1.25 s. A segment is named once it has begun. |
+| Growing DASH segment | Sent in verified chunks, and ended once the index confirms them. If its file differs or never comes, the connection is dropped, and a further try gets that file, or 204. |
+
+**DASH is later.** In short runs at loads of 85 to 260, dash.js and Shaka Player were 3.0 and 3.1 s behind in homes that had played before, and began 3.2 to 5.4 s behind in homes that had just booted. From nginx both were 2.0 s behind.
+A restart of the encoder, or a takeover on another, stops them for up to 6 s, and they catch up within a minute.

@@ -242,3 +242,18 @@ A request ends sooner than 7 s on a box whose timers run late. Live players that
 After a sudden cap (`tools/shortage/sudden`), hls.js stepped down in 9.1 to 9.7 s in four runs. Of twenty scripted players that joined a live stream on a cap of
 three streams, none stalled for 2 s in three runs on equal lines and three on mixed ones. Starts took 4 to 9 s. On equal lines, 16% to 61% of the last segments
 were on the lowest rung, and on mixed lines nearly all. There are no such figures for GStreamer, and Safari, ExoPlayer and televisions have never been tried.
+
+## Details, as of 0.7.0
+
+For a player that is on no automatic stream, when supply falls short, the gateway hands each segment over too slowly for the rung above the
+one that can be sustained. Adaptive players then step down by themselves, and climb back when full speed returns. A segment takes
+at most its playing time, or twice that in a browser whose buffer can spare it, and never longer than what the player has left.
+A fetch ends when its player hangs up or moves on. Nothing is paced just after a start or a seek: two segments on demand, four live. A rung that is on the box's own disk counts as sustained. Except in a browser, a live playlist may lag by up to two segments for a player with buffer to spare, so that relays have
+its upper rungs in time. Pacing needs segments in hand, so a live player without an automatic stream stalls in a sudden shortage.
+
+Up to four players on one title in one home are told apart by where they are, and each is read ahead for and steered. Within two segments of each other
+they count as one. Nothing is read ahead for a player that keeps jumping, as in fast-forward.
+
+No request is silent for 7 s, since ExoPlayer gives up at 8. A box that is short of CPU ends requests up to 2.5 s sooner, to leave time for the answer. A fetch keeps what it has verified when its request ends, and the retry goes on from there. Where a
+503 does harm, 307 redirects let the player wait longer: about 9 s for browsers' scripts, and 45 s for their own players, VLC, GStreamer, mpv and ffmpeg, which
+would stop or skip. VLC follows only two, and then gets `100 Continue` in their place. Any player may wait one and a half times the segment's playing time.

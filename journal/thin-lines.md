@@ -68,3 +68,11 @@ and its figures are the old ones exactly. The real players above ran with 128 Ki
 VLC takes a ladder's top rung even on a line of less than half its rate. From nginx it then plays with long stalls. Through the gateway it stops if one
 segment takes over about 20 s, probably at its limit of redirects ([since fixed](bugs/slow_segment_stops_vlc.md)). GStreamer once showed nothing of a film in 1 s segments from boxes, with no refusal;
 that was before bytes were counted as they arrive, and was not traced.
+
+## Details, as of 0.7.0
+
+When a player asks for a title's first playlist, the box finds sources for the film's beginning or the channel's end. It shares the first segment among all of them,
+unless its own line is known to be the limit. `/NAME/` is 404 for a page's script that asks for a range of a DASH title, since dash.js looks there for a missing initialisation.
+
+A line that a segment half fills carries one segment at a time, in order. With a build of 0.5.0, VLC and mpv played from an origin on a line of 1.15 times the bit rate about as well as from nginx.
+From boxes, at 1.2 times, VLC stalled for up to 4 s in 30. A start takes one segment's download, and two in mpv and ffmpeg, since nothing goes out unverified.
