@@ -62,3 +62,9 @@ IPv6, since a carrier may not turn datagrams round. That costs each a few of its
 
 A viewer kept the source of the first sealed datagram, which anyone who sees it can send again. Accepting only named addresses would lose symmetric routers.
 Now an unnamed address is tried beside the named ones, only an answer settles the way, and silence unsettles it (`Way`).
+
+## Details, as of 0.7.0
+
+A home binds all its addresses, IPv4 and IPv6, and reaches servers by IPv4 if both ends have it. While no shard answers, it also greets one by IPv6 and, after 3 s, from a
+second port. It takes a way that is answered while its own is not, even if `--listen` names a port, and goes back within four minutes of the first working again.
+An origin's other address is tried once its first has been silent for 250 ms.

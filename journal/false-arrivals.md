@@ -79,3 +79,7 @@ I first asked only when the routes admitted to no queue. A liar that hid 130 ms 
 Those runs greeted both at once. That could have sent a region's origins 77,000 datagrams a second, outside their [turns](turns.md), so an origin is now asked only if the shard shows a queue.
 
 It has not run on real processes. Those runs also showed that a viewer at 200 ms gets only a quarter to a half of the limit in the minute after a household's upload, at 0.1% of loss, with or without this. That is not traced.
+
+## Details, as of 0.7.0
+
+A box whose viewers are all over 60 ms away, and that loses packets, also times a greeting to a shard about every 10 s, and to an origin if that shows a queue. It holds back a viewer that denies the queue that both show.

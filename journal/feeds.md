@@ -80,3 +80,22 @@ The child takes each piece from whichever calls first, so a dead or starved pare
 other, and asks the shard for another. From a box that answers no list, as before 0.5.0, it pulls. Above 150 viewers, a new relay catches up with older segments only on spare slots.
 
 A viewer that a relay turns away subscribes for one call, and so is told when a slot is free. Its upper rung waits behind relays, at boxes and origins, until its last try.
+
+## Details, as of 0.7.0
+
+A shard keeps one tree for each stripe. It gives every relay a **level**, and a **parent** and a **spare** from lower levels. Level 0 are the **roots**.
+A relay changes level only to become a root, so no repair makes a loop or a longer path. Beats carry the levels, so a restarted shard has its trees back.
+
+| | The shard keeps |
+|---|---|
+| Relays | Enough to send 1.5 times what the audience will take in 6 s. A stripe has at most one for two viewers, and one box in six, which channels share by their audiences. |
+| Children | About three for each relay, within 30% of its uplink |
+| Roots | Two for each stripe, or one for a thin channel or for parts if the cap is short, and one more for 60 relays while all roots take under 40% of the shard's part of the cap. |
+| A surplus | Past twice the need, the highest level is named no more, and stops as its grants end. |
+
+A root that origins turn away takes its stripe from other roots, of any shard or region. It is replaced if no origin answers it for about four segments, or if its line is too slow. A relay of parts, at any level, is replaced within about 2 s if its uplink holds its children up. A channel starts on one shard in each region, and spreads to the others as it grows.
+
+| For | Who |
+|---|---|
+| An upper rung | Roots. Viewers too, but once the audience would take four times the cap, only as a last try, and at most twice for a segment. |
+| The lowest rung | Roots, level 1 if its parents fail it, and viewers |

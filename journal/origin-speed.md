@@ -141,3 +141,16 @@ hold three quarters of it, those stalled for a second are dropped.
 
 An origin whose cores, disk or line are behind turns tickets away before it authenticates them: the lowest rank from 100 ms, and the highest from 280 ms; in a lasting overload, from as many places in a core's queue. From 50 ms it plans for only 90% of what it is sending,
 which `origin_able_bytes_per_second` shows. It keeps segments that are asked for twice in a quarter of its heap.
+
+## Details, as of 0.7.0
+
+An origin sends on all its cores, every byte through one limiter, by rank and then age. It sustains 97.5% of its share of the
+cap, with a burst of 1%, and starts with no credit. Under 2.2 Mbps the burst is up to a tenth, and the rate that much lower twice over, so that packets are not mostly headers. On Linux that includes the TCP/IP headers of packets with data, and retransmissions.
+The kernel sends those unasked, so they are charged afterwards, within a second.
+Headers take about 4% of a large share, and 13% of one of 0.1 Mbps. Answers to greetings and to asks for a live edge may take a tenth of the share,
+and beyond that homes ask again (`origin_greetings_shed_total`). What goes to shards is charged up to another tenth, and is never held back.
+
+An origin that has room, yet sends a home under twice the top rung's rate for 0.4 s, is left for another, which takes over the segment. If that is quicker, the home keeps away for 15 s, and twice as long
+after each relapse, up to three minutes.
+
+A home keeps a connection 20 s for its next lease. When descriptors run short, the idlest connection makes room.

@@ -54,3 +54,13 @@ Two homes, one run each.
 | Half of the answers lost; datagrams over 1,000 bytes lost | Played bytes were counted exactly, and a new title was found |
 | Schedulers and boxes of 0.6.0 | The same, by HTTP |
 | Every scheduler's TCP port shut | `status` named both after 89 s. It did not within 150 s when no home lent, since only beats then carry the word; its own complaint that none lends was set aside. |
+
+## Details, as of 0.7.0
+
+| The home uses HTTP | Because |
+|---|---|
+| For its first poll, for parts, and with control or another region | It has no socket yet, or no shard to go through |
+| If the scheduler declines | The answer is too long, or nobody has used the TCP port for 15 s. New homes need that port, and cannot say that it is shut. |
+| If two tries of 150 ms, or of twice the last round trip, go unanswered | The way loses datagrams, the scheduler is of 0.6.0, or its share has no room at once |
+| After that, until a routine poll has passed at full size both ways | A way may lose only large ones. That is tried after a minute at most, and then ever more rarely, down to once an hour. |
+| After HTTP has failed, until it works | So that it leaves a scheduler from which it can get nothing long |

@@ -104,3 +104,11 @@ complains. A home before 0.5.0 takes every manifest with a nonce for corrupt, so
 
 A shard remembers a home's ask numbers for two to four minutes of silence. An ask that is replayed later than that costs one answer's grants, which only
 that home could use.
+
+## Details, as of 0.7.0
+
+An origin that is silent or lacks a segment is avoided for 30 s, and a segment is missing only once no other origin is to be had.
+
+A viewer keeps to one origin, unless that one's share of the cap carries fewer than eight like it. It then uses up to six. If an origin that has room sends under twice the top rung, the viewer tries others, and keeps to one that is twice as fast.
+
+Boxes that anyone can reach are scarce, and are kept for viewers who can use no others. Every box, shelf and channel has its own order of shards.

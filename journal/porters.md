@@ -74,3 +74,12 @@ The switch between five such rules is in "Let viewers carry notices to boxes thr
 **A tip that comes back costs two datagrams.** In `walled` half of all pairs cannot connect, three tips in four came back, and datagrams rose from 3.70 to 3.94. Hence the credit: a tip earns 1, a return costs 3, and without credit one grant in 16 is tried.
 
 **Not tried:** real kernels' routers, a running 0.6.0 beside it (only its shorter messages), low-latency scenarios, and porters that lie.
+
+## Details, as of 0.7.0
+
+| The shard sends the notice itself | Unless |
+|---|---|
+| To a viewer that needs boxes now | The shard is behind with its datagrams, or the viewer has relays already and does not play parts |
+| If either home runs 0.6.0 or talks to it by IPv6, both share a router, or the box has no porter | |
+| When a holder has had no punch for about four round trips, and hands its tip back | |
+| For 15 grants in 16, while over a third of the tips come back | |

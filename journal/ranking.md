@@ -117,3 +117,17 @@ So the tuned worlds' gain carried over only in part.
 
 `no-prediction` started from caches that prediction had placed. Mended, it gives 0 / 7,170, 7,711 and 12,327 in `homes-bedtime`, against 5,356, 6,154 and 8,841 with prediction: a quarter fewer.
 On the first seed the rivals, which still get those caches, give 731 / 7,521 and 845 / 7,635.
+
+## Details, as of 0.7.0
+
+An origin takes the rank for how soon the bytes are needed, and judges by the copies that it has sent how many viewers they serve. From the top:
+
+| Bytes | For |
+|---|---|
+| A lowest rung, now | A crowd's first copy; then a viewer |
+| An upper rung, now | A crowd's first copy; then a viewer who was promised it |
+| What is needed, with time in hand | Spare copies that a crowd awaits, and viewers |
+| What would be welcome | Viewers, and copies for a few |
+| What nobody has asked for | Reading far ahead, seeding, and any copy while uploads are off. In a cold fleet a first copy counts as a crowd's. |
+
+Where a title has no small rung, each region has a first copy of its own. A copy that has not spread counts as a first copy again, within a tenth of the origin's bytes.

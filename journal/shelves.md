@@ -36,3 +36,12 @@ index small. The first simulation of calm, tight and crowded refused and downgra
   now names a well-supplied victim.
 - Copies from the origin and viewers competed as equals, and random runs with cold caches kept refusing 30% to 60%. When
   copies yielded entirely, cold caches never filled. They now yield unless the cap could not carry the viewers anyway.
+
+## Details, as of 0.7.0
+
+**Shelves** are the durable base: every 32nd run of 8 consecutive titles. One box can serve a whole run, yet a title that turns popular
+overnight is already on many uplinks. A shelf is divided into **cells**, by title and tier of rungs, so that a small cache can hold part of one.
+Each shelf lives on two shards, which give half of their boxes' space to shelves evenly and half by yesterday's demand. One shard in the
+cluster seeds it from the origin, and the others copy from its boxes. When a third of a warm shard's boxes fall silent, it waits two minutes for them before it copies anything, except for a crowd of 20 on a title with no cheap rung.
+
+With room for under 12 copies, a shard **rations** cells: it exchanges each for one that spares more refusals and downgrades, so middle rungs go first. Slow boxes hold slivers.

@@ -44,3 +44,10 @@ link and the cap allow 3,200 and the few surviving boxes add the rest.
 | Boxes | Lowest rungs that are due cut off other uploads. Reading ahead always tries the top rung. A home lowers what it promises, by chance and a rung at a time, as its promises come late or its few tries find boxes full. Shards of a warm fleet order no run copies. Where a title has no cheap rung, the first copies for a crowd of 20 go before its viewers. |
 | The cap | The origin ranks transfers too, and a home that cannot wait is sent from a full one to one with room. The first copy of a lowest rung that a crowd awaits goes ahead of viewers, and further copies go behind them, unless it has not spread within 6 s. |
 | A region's inbound link | Each shard outside has an equal part of it. Past that, guests are granted only the lowest rung. If that is not cheap and three boxes in a row send it at under half its rate, a home leaves the link alone for 8 s. |
+
+## Details, as of 0.7.0
+
+| Short of | What happens |
+|---|---|
+| Boxes | Lowest rungs that are due cut off other uploads. A home lowers its promises a rung at a time, while reading ahead still tries the top rung. For a minute after a sudden loss, it promises whatever its recent intake would bring. One that cannot read ahead greets its boxes before each promise, and promises less while they are leaving. |
+| A region's inbound link | Past their part of it, shards outside grant the region's viewers only the lowest rung. A viewer tries an upper rung with one transfer, and goes on only if that is fast. |

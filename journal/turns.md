@@ -16,7 +16,7 @@ Once the link's queue was longer than that, nothing connected, the roots starved
 | One free bid, then one for each spacing | Bounded on average, but all 611,111 may come in one second. | Not built |
 | **A turn for each bid, asked for when it is needed** | What the origin serves, plus what shards give | Built |
 
-The excess now lands on shards, which grow with the fleet, as one small datagram each way. [The rules](../docs/protocols.md#turns) are in the manual.
+The excess now lands on shards, which grow with the fleet, as one small datagram each way. [The rules](#details-as-of-070) are below.
 
 ## Making the simulator show it
 
@@ -100,3 +100,15 @@ The large drills ran without this, and what it gains in them is not measured.
 
 The rests that they replaced also made a *small* crowd quiet: under 0.25 bids a request at a silent origin, and up to 3 a second at a full one. With turns to spare, the same homes make 5 and 9.
 The origin can afford those by its own word, but it is a step back, so the old checks stay, as tests that are expected to fail. Slowing turns on unheard bids alone would mend it, and would let liars starve an origin.
+
+## Details, as of 0.7.0
+
+| A turn | Comes | Lasts |
+|---|---|---|
+| Earned | With each transfer that an origin completes | 1.5 segments, and at least 2 s |
+| Given | For a `Knock` at any shard, or with the pass if an urgent ask finds no box. Roots and first copies go first, then rescues. A refusal says how long to wait. | 2 s |
+| Standing | At a spacing that grows with the shard's homes. Where that is over 0.25 s, it is used only while no shard answers. | Up to 8 s |
+
+An origin tells shards how many bids it can turn away: a twentieth of its share's worth, and beyond 4,000 a second one for each 32 KB. Together they
+begin at a sixteenth of that or 250 turns a second, give more while its answers to their polls are prompt, and go down to 16 if those are late and homes get no answer either.
+Once all origins have been silent, roots and first copies wait 3 s for an answer, and so outlast a queue that viewers give up on. Homes of 0.6.0 take none, and passes from its shards need none.
