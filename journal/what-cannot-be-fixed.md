@@ -1,0 +1,56 @@
+# What cannot be fixed, and what is open: the exact conditions
+
+The [README](../README.md#what-cannot-be-fixed) gives each of these one short line, and links to the tests. The arguments are in [the verdicts](verdicts.md) and [their second reading](impossible.md).
+
+## Losses and wrong answers
+
+- The ledger forgets a start of a box that has been silent for seven days, behind nine later ones (four, if it began without the ledger's word), and cannot then tell its receipts from replays.
+- Boxes on clones of one disk each lend all its slots until the ledger has credited both, if no scheduler hears both. That recurs if the idle one restarts, or the other earns nothing for an hour, and lasts while a clone cannot read its receipts.
+- Homes can read a source's token if it is a folder with an ordinary name, the source repeats it, and you have not given it to `--secret`.
+- If control is restored twice, nothing from the first restore is in reach at the second, and the calendar went back in between, a third restore can prefer the earlier commands. Values that 0.6.0 set have no stamps to go by.
+- The last segment before an encoder's restart is left out if no playlist that the publisher gets names it, as when a source's mirrors all lag.
+- An event whose rest is lost with every copy, before its end is known, can only be called unfinished. If lost disks had its only index or page, the recording has only what the next encoder lists.
+- At a takeover, two HLS encoders are taken to be equally far behind the event. If one lagged, the recording lacks or repeats the difference.
+- Bytes that a home reported to a scheduler as it died are counted only as unconfirmed.
+- Three ledger replicas with folders as `init` made them found a new group, if no directory in their reach says that theirs has given credit. Control notes that within seconds.
+- A dishonest home can hold 30 upload slots through each shard, where an honest one takes 12: a shard sees grants, and an honest home needs that many.
+- A lying home can raise a false alarm about a server that no other network speaks for. Homes of 0.6.0 say nothing.
+
+These can be narrowed further, but not closed:
+
+- Without the key, a source's error message that is no text passes for an encrypted segment if [a segment could have its size](../docs/limits.md#what-a-publisher-cannot-tell).
+- Segments that only lost disks had, and that the encoder no longer lists, stay listed, and fail. Boxes and a spare encoder are not asked for them.
+- The viewer library misses the end of a live file that looks finished and grows after the next is published. Gateways serve it whole from then on, and later files wait for up to three more.
+- An origin that neither control's backup nor `cluster.toml` lists can pass the cap after a restore, if most other servers have lost their disks too and it cannot reach control. That ends with its homes' passes, unless an unlisted scheduler is cut off with it.
+
+## Known issues
+
+### Requests are dropped, late, or refused without need
+
+- One simulated fleet in ten to twenty refuses more than need be: up to 40% of requests, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
+- With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
+- Congested schedulers can stay behind for minutes while caches are empty: one simulated fleet refuses 14% of requests without need.
+- With every scheduler dead and over about 8,000 homes for each origin, a home may wait longer than a request for its first turn at an origin.
+- A scheduler that hears no origin appoints live roots without regard to the cap.
+- A box that answers after freezing for 5 s can pass for an overloaded link, so the home stops hedging and asks no origin.
+- When a link that many homes share is suddenly overloaded and queues for seconds, more than the excess is refused for 12 s, and at worst everything.
+- hls.js stops when it is sent to a live channel's fallback, if the two number segments differently. That follows an encoder's restart within the channel's first window, its going back in a window of over 16 segments, or a takeover by an encoder with nearly the same numbers.
+- dash.js stays frozen until it is reloaded, if it tunes in while a live encoder is down and just after its publisher or scheduler has restarted.
+- Live players stall for more than a segment in a sudden shortage, if their ladder cannot be mixed or is in byte ranges, though its lowest rung fits twice over.
+- So do low-latency players, for 5 to 8 s, since a segment has to be finished on the rung that it began on.
+- VLC and ffmpeg stop at the end of a live MPD's period, if a new publisher had to leap.
+- A request for a byte range over many segments ends in a dropped connection, if supply fails on the way for over 45 s.
+- A gateway leaves a request unanswered for over 7 s, if its box gets only about one percent of a core.
+- hls.js loses a few seconds on its return from the fallback, if it changed rung there and the encoder forgets discontinuities, as ffmpeg does with `append_list`.
+- Peers cannot reach a home behind a Linux router with no firewall for 35 s, if its public port changes just after it was checked and the cluster has one origin and one region.
+- A viewer whose line is barely fast enough gets its first segment from an origin, or is refused it, though boxes are free.
+- In one or two simulated runs in a thousand, service or the top rung is not back 40 s after the last fault. It takes caches too small for 16 segments on all rungs, or an uncached title whose only rung has a high bit rate.
+
+### Targets for speed and size are missed
+
+- The household's own upload keeps under 80% of its speed, if its router has only 5 ms of buffer and the box's processor is shared with busy programs.
+- A box that fills its uplink while it plays takes over 128 MB and 0.07 of a core, and may deliver under 90% of the line.
+- Behind a simulated router with 6 ms of buffer and as much jitter, the household's upload can keep 77% of its speed, against a target of 80%.
+- At 80,000 requests a second on one shard, a stall can take placement's p99.9 to 190 ms, against a target of 30.
+- While turns are to spare, homes dial a silent origin five times a request, and a full one nine times a second.
+- A viewer's first upload slot takes three round trips to get, not one, and one more for each box that turns out to be full.
