@@ -29,7 +29,6 @@ These can be narrowed further, but not closed:
 
 - One simulated fleet in ten to twenty refuses more than need be: up to 40% of requests, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
 - With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
-- Congested schedulers can stay behind for minutes while caches are empty: one simulated fleet refuses 14% of requests without need.
 - With every scheduler dead and over about 8,000 homes for each origin, a home may wait longer than a request for its first turn at an origin.
 - A scheduler that hears no origin appoints live roots without regard to the cap.
 - A box that answers after freezing for 5 s can pass for an overloaded link, so the home stops hedging and asks no origin.
@@ -52,5 +51,5 @@ These can be narrowed further, but not closed:
 - A box that fills its uplink while it plays takes over 128 MB and 0.07 of a core, and may deliver under 90% of the line.
 - Behind a simulated router with 6 ms of buffer and as much jitter, the household's upload can keep 77% of its speed, against a target of 80%.
 - At 80,000 requests a second on one shard, a stall can take placement's p99.9 to 190 ms, against a target of 30.
-- While turns are to spare, homes dial a silent origin five times a request, and a full one nine times a second.
+- While turns are to spare, viewers of a film that no box has dial a silent origin five times a request.
 - A viewer's first upload slot takes three round trips to get, not one, and one more for each box that turns out to be full.

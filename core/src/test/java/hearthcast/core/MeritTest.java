@@ -156,9 +156,6 @@ class MeritTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "turns bound a fleet's bids, and leave a few homes all that they want",
-            withExceptions = AssertionError.class)
     void aViewerThatOriginsKeepTurningAwayBidsSeldom() {
         viewerTurnedAway();
         assertThat(stage.transport.transfers.size() / 20.0).as("bids a second").isBetween(0.5, 3.0);

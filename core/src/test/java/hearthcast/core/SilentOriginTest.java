@@ -23,9 +23,6 @@ class SilentOriginTest {
     private int sequence;
 
     @Test
-    @ExpectedToFail(
-            value = "turns bound a fleet's bids, and leave a few homes all that they want",
-            withExceptions = AssertionError.class)
     void aCrowdLeavesItToTheRoots() {
         int requests = watchThroughSilence();
 

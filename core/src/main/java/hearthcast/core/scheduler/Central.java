@@ -235,7 +235,8 @@ final class Central {
             origin.queuedUs = Math.max(
                     origin.queuedUs,
                     origin.stampUs < polledUs && asks >= BUSY_ASKS ? nowUs - polledUs - origin.leastTripUs : 0);
-            origin.turnstile.onPoll(nowUs - Math.min(nowUs, origin.awaitedSinceUs));
+            origin.turnstile.onPoll(
+                    nowUs - Math.min(nowUs, origin.awaitedSinceUs), origin.bytesPerS > 0 && origin.isFull());
             origin.awaitedSinceUs = Math.min(nowUs, origin.awaitedSinceUs);
         }
         isBusy = asks >= BUSY_ASKS;

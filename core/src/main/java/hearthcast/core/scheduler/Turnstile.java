@@ -85,14 +85,17 @@ final class Turnstile {
 
     /**
      * A late poll alone may be the shard's own queue, and homes can lie, so it takes both to go below the opening pace.
+     * A full origin needs no more bids, so then either queue will do: knocks would keep the shard too busy to order copies.
      *
      * @param awaitedUs for how long the oldest poll since its last answer has had none
      */
-    void onPoll(long awaitedUs) {
+    void onPoll(long awaitedUs, boolean isFull) {
         if (Math.max(tripUs, awaitedUs) - quickestUs <= LATE_US) {
             pace = ranShort || pace < 1 ? pace * STEP : Math.max(1, pace * FADING);
         } else if (unheard > UNHEARD_SHARE * given) {
             pace /= 2;
+        } else if (isFull) {
+            pace /= STEP;
         } else {
             pace = pace < 1 ? pace / FADING : Math.max(1, pace / STEP);
         }
