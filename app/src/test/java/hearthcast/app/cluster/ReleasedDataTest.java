@@ -47,7 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** All that a cluster of each release stored, as {@code tools/make-fixture} left it, against what that release itself printed. */
 class ReleasedDataTest {
     private static final Path FIXTURES = Path.of("app/src/test/resources/releases");
-    private static final List<String> MIGRATED = List.of("0.3.0.zip", "0.4.0.zip");
+    private static final List<String> MIGRATED =
+            List.of("0.2.0-3c44df0.zip", "0.2.0-7b5679c.zip", "0.3.0.zip", "0.4.0.zip");
 
     @TempDir
     Path temp;
