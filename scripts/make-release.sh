@@ -82,11 +82,44 @@ add_to_repository() {
   { sha1sum <"$file" 2>/dev/null || shasum <"$file"; } | cut -d ' ' -f 1 >"$file.sha1"
 }
 
+# Every archive has the whole manual, since its pages lean on each other. A link to anything else that the archive lacks
+# becomes that file's name in the source tree, so this comes last.
+add_manual() {
+  local page folder rest text link target
+  local pattern='\[([^][]*)\]\(([^):#]+)[^):]*\)'
+  mkdir "$home/lab"
+  cp -R "$root"/{docs,README.md,CHANGELOG.md} "$home"
+  cp -R "$root/lab/docs" "$home/lab"
+  for page in "$home"/{.,docs,lab/docs}/*.md; do
+    folder=${page#"$home"/}
+    folder=${folder%/*}
+    rest=$(<"$page") text=''
+    while [[ $rest =~ $pattern ]]; do
+      link=${BASH_REMATCH[0]} target=${BASH_REMATCH[2]}
+      text+=${rest%%"$link"*}
+      rest=${rest#*"$link"}
+      if [[ ! -e $home/$folder/$target ]]; then
+        link="${BASH_REMATCH[1]} (\`$(from_root "$folder" "$target")\` in the source)"
+      fi
+      text+=$link
+    done
+    printf '%s\n' "$text$rest" >"$page"
+  done
+}
+
+# Arguments: a folder of the source tree, and a path from there.
+from_root() {
+  local folder=$1 path=$2
+  while [[ $path == ../* ]]; do
+    folder=$(dirname "$folder") path=${path#../}
+  done
+  path=$folder/$path
+  echo "${path#./}"
+}
+
 case $kind in
   all)
-    cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,grafana,prometheus} "$root"/{docs,scenarios} "$root"/*.md "$home"
-    mkdir "$home/lab"
-    cp -R "$root/lab/docs" "$home/lab"
+    cp -R "$build"/{hearthcast.jar,lib} "$root"/packaging/{etc,grafana,prometheus} "$root/scenarios" "$home"
     add_runtime --generate-cds-archive
     if ! "$root/scripts/archive-classes.sh" "$home" >"$work/log" 2>&1; then
       cat "$work/log" >&2
@@ -94,7 +127,6 @@ case $kind in
     fi
     ;;
   box)
-    cp "$root/docs/box.md" "$home"
     [[ $arch == arm32 ]] || cp -R "$build"/box/* "$home"
     tar -C "$root/packaging" -cf - etc/{hearthcast,sysusers.d} etc/systemd/system/hearthcast-{.service.d,box.service} |
       tar -C "$home" -xf -
@@ -118,12 +150,9 @@ case $kind in
         ;;
     esac
     ;;
-  android)
-    add_backport ANDROID
-    cp "$root"/docs/{android,box,library}.md "$home"
-    ;;
+  android) add_backport ANDROID ;;
   library)
-    cp -R "$build/library/lib" "$build/jvm/required.options" "$root/docs/library.md" "$home"
+    cp -R "$build/library/lib" "$build/jvm/required.options" "$home"
     add_to_repository parent pom "$root/pom.xml"
     for jar in "$home"/lib/hearthcast-*-"$version".jar; do
       module=${jar##*/hearthcast-}
@@ -133,6 +162,7 @@ case $kind in
     done
     ;;
 esac
+add_manual
 
 echo "Packing" >&2
 chmod -R a+rX,u+w,go-w "$home"

@@ -56,6 +56,10 @@ class ManualTest {
     @ParameterizedTest
     @MethodSource(PAGES)
     void linksLeadSomewhere(Path page) {
+        assertThatLinksLeadSomewhere(page);
+    }
+
+    static void assertThatLinksLeadSomewhere(Path page) {
         LINK.matcher(Manual.prose(page)).results().forEach(link -> {
             Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
             assertThat(target).exists();

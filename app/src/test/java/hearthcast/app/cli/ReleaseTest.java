@@ -117,6 +117,25 @@ class ReleaseTest {
     }
 
     @Test
+    @Order(3)
+    void everyArchiveHasTheManualAndNoDeadLink() throws IOException {
+        for (Path archive : List.of(installed, box, library, arm32, android)) {
+            try (Stream<Path> files = Files.walk(archive)) {
+                assertThat(files.filter(file -> file.toString().endsWith(".md"))
+                                .filter(page -> !page.startsWith(archive.resolve("runtime"))))
+                        .allSatisfy(ManualTest::assertThatLinksLeadSomewhere)
+                        .map(archive::relativize)
+                        .containsExactlyInAnyOrderElementsOf(Manual.pages());
+            }
+            assertThat(archive.resolve("README.md"))
+                    .content()
+                    .as("a link stays if it can, and otherwise names its file")
+                    .contains("](CHANGELOG.md)")
+                    .containsPattern("\\(`[^`.][^`]*` in the source\\)");
+        }
+    }
+
+    @Test
     @Order(4)
     void itRunsTheDemoWithNoJavaInReach() throws Exception {
         Path path = Files.createDirectory(root.resolve("path"));
