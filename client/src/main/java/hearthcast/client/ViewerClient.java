@@ -4,6 +4,9 @@ import hearthcast.BadInput;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.Excerpt;
 import hearthcast.client.directory.Played;
+import hearthcast.client.index.LiveOrder;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.client.index.TrackLayout;
 import hearthcast.common.process.FolderLock;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Catalog;
@@ -15,7 +18,15 @@ import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +115,44 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
         long askedNs = System.nanoTime();
         return counted(ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline)));
+    }
+
+    /**
+     * The keys of all that a live track offers now, in playing order, each under the edition that has it. It follows the
+     * title's programme through takeovers. Blocks to look the title up, and then for at most the deadline to fetch its index.
+     *
+     * @throws RefusedException if either is refused
+     * @throws IOException if the index cannot be read
+     */
+    public List<Long> liveOrder(Title title, int track, Duration deadline) throws IOException, InterruptedException {
+        if (!title.live() || track < TrackLayout.FIRST_MEDIA_TRACK) {
+            throw new IllegalArgumentException("track " + track + " of " + title.name() + " is no live rendition");
+        }
+        var _ = host.lookUpTitle(title.name());
+        List<Title> editions = host.catalog().editionsOf(title.name());
+        Title newest = editions.stream()
+                .filter(edition -> edition.live() && edition.programme() == title.programme())
+                .reduce((_, later) -> later)
+                .orElseThrow(HomeHost::unknownTitle);
+        Map<Integer, Integer> given = new LinkedHashMap<>();
+        editions.forEach(edition -> given.put(edition.id(), ids.give(edition).id()));
+        Fetched index;
+        try {
+            index = fetchNewest(SegmentKey.of(ids.give(newest).id(), TrackLayout.INDEX_TRACK, 0), deadline)
+                    .get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
+        List<Long> order = new ArrayList<>();
+        Map<Integer, Long> edges = new HashMap<>();
+        for (long key :
+                LiveOrder.of(TitleIndex.fromBytes(index.content()), newest.id(), track, List.copyOf(given.keySet()))) {
+            int id = Objects.requireNonNull(given.get(SegmentKey.title(key)));
+            order.add(SegmentKey.of(id, track, SegmentKey.sequence(key)));
+            edges.put(id, order.getLast());
+        }
+        edges.values().forEach(this::onPublished);
+        return Collections.unmodifiableList(order);
     }
 
     @Override

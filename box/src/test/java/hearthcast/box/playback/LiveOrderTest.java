@@ -1,0 +1,148 @@
+package hearthcast.box.playback;
+
+import static hearthcast.client.index.TrackLayout.FIRST_MEDIA_TRACK;
+import static hearthcast.client.index.TrackLayout.INDEX_TRACK;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.client.index.LiveOrder;
+import hearthcast.client.index.TitleIndex;
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.origin.source.SourceAccess;
+import hearthcast.publisher.channel.LiveChannel;
+import hearthcast.publisher.live.LiveEnv;
+import hearthcast.publisher.read.Input;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the viewer library lists of a live track that several editions have written. */
+class LiveOrderTest extends EventStage {
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, 0", "top.mpd, 0", "top.m3u8 top.mpd, 0", "top.m3u8, 9"})
+    void aStandbysEditionComesAfterTheLastWhateverItsId(String manifests, int firstId) throws Exception {
+        cluster.nextTitle.set(firstId);
+        LiveChannel first = start(encoder, manifests, false);
+        start(encoder, manifests, true);
+        encodeFrom(0, 8);
+        running.remove(first);
+        cluster.isOutOfSight = _ -> false;
+        cluster.nextTitle.set(1);
+        encodeFrom(8, 20);
+
+        assertThat(order()).extracting(SegmentKey::title).startsWith(firstId).endsWith(1);
+        assertThat(played()).isEqualTo(moments("a 900 ", 0, 20));
+    }
+
+    @Test
+    void aLongEventsPagesAreIncluded() throws Exception {
+        for (int n = 0; n < 3000; n++) {
+            encoder.write(n + ".ts", "video " + n);
+        }
+        list(2990, "");
+        start(encoder, "v.m3u8", false);
+        passSeconds(60);
+        running.clear();
+        list(3000, "#EXT-X-ENDLIST\n");
+        passUntilEnded(start(encoder, "v.m3u8", false));
+
+        assertThat(newestIndex().pages().files()).isNotEmpty();
+        assertThat(order()).extracting(SegmentKey::title).startsWith(0).endsWith(1);
+        assertThat(played()).isEqualTo(moments("video ", 0, 3000));
+    }
+
+    @Test
+    void whatALaterEditionSendsAgainKeepsItsPlace() throws Exception {
+        encoder.window = 100;
+        encoder.isEvent = true;
+        start(encoder, "top.m3u8", false);
+        encodeFrom(0, 6);
+        running.clear();
+        cluster.stored.remove(SegmentKey.of(0, FIRST_MEDIA_TRACK, 2));
+        encoder.segment(6, HIGH, LOW);
+        startOnTheStagesClock();
+        encodeFrom(7, 8);
+
+        assertThat(order()).extracting(SegmentKey::title).containsExactly(0, 0, 1, 0, 0, 0, 1, 1);
+        assertThat(played()).isEqualTo(moments("a 900 ", 0, 8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 20})
+    void aPastThatWasOutOfReachComesFirstThoughItsNumbersWereUsedAgain(int segmentsWithoutIt) throws Exception {
+        encoder.window = 100;
+        encoder.isEvent = true;
+        cluster.clocks = () -> Map.of(0, 5_000_000 + nowMs);
+        startOnTheStagesClock();
+        encodeFrom(0, 12);
+        running.clear();
+        cluster.isOutOfSight = key -> SegmentKey.title(key) == 0;
+        encoder = new ScriptedEncoder(folder.resolve("b"), "b");
+        encoder.restart("b", 24);
+        encoder.ladder(HIGH, LOW);
+        encoder.window = 100;
+        encoder.isEvent = true;
+        startOnTheStagesClock();
+        encodeFrom(0, segmentsWithoutIt);
+        cluster.isOutOfSight = null;
+        encodeFrom(segmentsWithoutIt, 25);
+
+        assertThat(played().subList(0, 12)).isEqualTo(moments("a 900 ", 0, 12));
+        assertThat(played().stream().skip(12)).isEqualTo(moments("b 900 ", 0, 25));
+    }
+
+    @Test
+    void whatAFileGainedComesAfterIt() throws Exception {
+        encoder.write("0.ts", "video 0");
+        list(1, "");
+        start(encoder, "v.m3u8", false);
+        pass(2_000);
+        encoder.write("0.ts", "video 0+");
+        pass(2_000);
+        encoder.write("1.ts", "video 1");
+        list(2, "");
+        pass(4_000);
+
+        assertThat(played()).containsExactly("video 0", "+", "video 1");
+    }
+
+    private void startOnTheStagesClock() {
+        LiveEnv env = new LiveEnv(() -> Instant.parse("2026-01-01T00:00:02Z").plusMillis(nowMs), Runnable::run);
+        Input input = new Input(encoder.manifests("top.m3u8"), SourceAccess.NONE);
+        running.add(new LiveChannel(cluster, "tv", input, 3000, false, env, notices::add));
+    }
+
+    private void encodeFrom(int first, int until) throws IOException {
+        for (int segment = first; segment < until; segment++) {
+            encode(segment, HIGH, LOW);
+        }
+    }
+
+    private static List<String> moments(String prefix, int first, int until) {
+        return IntStream.range(first, until).mapToObj(n -> prefix + n).toList();
+    }
+
+    private TitleIndex newestIndex() throws IOException {
+        long last = SegmentKey.of(cluster.current("tv").id(), INDEX_TRACK, Integer.MAX_VALUE);
+        return TitleIndex.fromBytes(cluster.stored.floorEntry(last).getValue());
+    }
+
+    private List<Long> order() throws IOException {
+        List<Integer> editions =
+                cluster.editionsOf("tv").stream().map(Title::id).toList();
+        return LiveOrder.of(newestIndex(), cluster.current("tv").id(), FIRST_MEDIA_TRACK, editions);
+    }
+
+    private List<String> played() throws IOException {
+        return order().stream()
+                .map(key -> new String(cluster.stored.get(key), UTF_8))
+                .toList();
+    }
+}

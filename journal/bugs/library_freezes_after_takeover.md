@@ -1,0 +1,19 @@
+# An application behind the live edge froze after a takeover
+
+**Found by** a model that checked a record of faults against the promises: 5 of 15 library homes stood for 24 to 51 s.
+
+**Cause.** A new edition numbers on, but earlier numbers exist only under the old id. An application that moved to the new id was refused each as `UNAVAILABLE`, and no call said where an edition begins. Gateways go by the index.
+
+**Fix.** `ViewerClient.liveOrder` lists the keys that the programme's newest index offers, from `TitleIndex.keys`. A head names its pages' keys, so no page is fetched.
+
+| Option | Why not |
+|---|---|
+| A recipe in the manual, or a call for an edition's first number | A later edition may also fill holes behind the edge, so there is no one boundary. |
+| The manifests' order | It has only the window, where the index keeps two minutes more, and needs every page. |
+| Sorting by number | A [past that was away](../prologue.md) may have used the same numbers. |
+| Sorting by id | Ids can go down after a restore, and a segment that was sent again would come last. |
+| Every number between the first and the last | A hole that a dead publisher owed would be the same freeze. Holes are listed only if files have grown, since a rest has no name. |
+
+**Left.** What lies on the asset track is not listed: a lost segment that its own publisher sent again, for one. Nor is the rest of an edition's last file, since no index says which edition has it.
+
+**Tests.** `LibraryTakeoverTest`, on real servers, failed while every key had the newest id. `LiveOrderTest` has pages, standbys and the cases above.
