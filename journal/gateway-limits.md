@@ -64,3 +64,8 @@ A range starts once 4 MiB of it are verified or 2 s have passed. If a later segm
 with a byte every 7 s, unless it is for a page's script. Then the connection is dropped, which is a known issue.
 
 If a running channel's newest playlist cannot be had, the old one is served for 15 s, and its segments still play. After that only a player that is over 15 s behind its end gets it; others wait or get 503, unless the channel has stopped with its origins. A home that cannot reach those serves the old playlist for ten minutes, since players wait out an outage on it, and gives 503 for a name that it does not list. A recording plays on.
+
+## Pauses that did not notice lateness
+
+In the [independent check of 0.7.0](checks-of-0.7.0.md), at a load of 200 to 330 on 32 cores, five requests for a live segment that the publisher had yet to read got their 503 after 7.1 to 9.2 s, where 7 is promised.
+The margin grows with the lateness of a request's own waits, and three loops slept without telling it. All now pause through `Patience`, and `ArchitectureTest` forbids any other sleep before an answer.

@@ -97,6 +97,20 @@ class ArchitectureTest {
                 .check(PROGRAM);
     }
 
+    /** Only a wait through its {@code Patience} tells a request how late the box's timers are. Two classes pace a body that has begun. */
+    @Test
+    void aGatewayDoesNotSleepBeforeItAnswers() {
+        noClasses()
+                .that()
+                .resideInAPackage("hearthcast.box.gateway")
+                .and()
+                .haveNameNotMatching(".*\\.(FileSender|PartPace)")
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "a sleep", (JavaAccess<?> access) -> access.getName().equals("sleep")))
+                .check(PROGRAM);
+    }
+
     @Test
     void packagesHaveNoCycles() {
         slices().matching("(**)").should().beFreeOfCycles().check(PROGRAM);

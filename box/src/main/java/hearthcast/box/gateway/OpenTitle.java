@@ -353,7 +353,7 @@ final class OpenTitle {
                 if (patience.left().compareTo(Patience.LONGEST_SILENCE.dividedBy(2)) < 0) {
                     throw e;
                 }
-                Thread.sleep(PAUSE);
+                patience.pause(PAUSE);
             }
         }
         return news.newest() < 0 ? news.insist(patience) : news.read(news.newest(), patience);

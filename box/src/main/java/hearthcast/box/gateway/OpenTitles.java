@@ -124,7 +124,7 @@ final class OpenTitles {
             if (request.patience().remaining().compareTo(PROMISE_PAUSE.multipliedBy(2)) < 0) {
                 throw new Unavailable("the publisher has yet to read this older segment", 0);
             }
-            Thread.sleep(PROMISE_PAUSE);
+            request.patience().pause(PROMISE_PAUSE);
             contents = opened.currentIndex(request.patience(), false);
         }
         String start = startOf(request, contents);

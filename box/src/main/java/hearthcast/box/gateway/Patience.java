@@ -94,9 +94,18 @@ final class Patience {
 
     /** Waits for the work to end, however it does. Returns false if the time has run out first. */
     boolean outlasts(CompletableFuture<?> work) throws InterruptedException {
+        return outlasts(work, Long.MAX_VALUE);
+    }
+
+    /** Waits so long, or until the time has run out. */
+    void pause(Duration length) throws InterruptedException {
+        outlasts(new CompletableFuture<>(), nowUs() + MICROSECONDS.convert(length));
+    }
+
+    private boolean outlasts(CompletableFuture<?> work, long untilUs) throws InterruptedException {
         while (!work.isDone()) {
             long nowUs = nowUs();
-            long stepUs = Math.min(STEP_US, deadline.endUs() - nowUs);
+            long stepUs = Math.min(STEP_US, Math.min(untilUs, deadline.endUs()) - nowUs);
             if (stepUs <= 0) {
                 return false;
             }

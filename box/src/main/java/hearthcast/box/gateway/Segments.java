@@ -132,7 +132,7 @@ final class Segments {
                     throw Unavailable.of(refused);
                 }
                 wasLacking = lacking;
-                Thread.sleep(pause);
+                patience.pause(pause);
             }
         }
     }

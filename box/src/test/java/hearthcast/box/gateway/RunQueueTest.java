@@ -61,6 +61,16 @@ class RunQueueTest {
         assertThat(patience.remaining()).isLessThanOrEqualTo(Duration.ofSeconds(5));
     }
 
+    @Test
+    void soDoesOneThatOnlyPauses() throws InterruptedException {
+        Patience patience = new Patience(
+                System.nanoTime(), Duration.ZERO, Patience.LONGEST_SILENCE, Patience.LONGEST_SILENCE, () -> 800_000);
+
+        patience.pause(Duration.ofMillis(500));
+
+        assertThat(patience.remaining()).isLessThanOrEqualTo(Duration.ofMillis(4_500));
+    }
+
     private void waited(int thread, long ms) throws IOException {
         Path folder = Files.createDirectories(threads.resolve("" + thread));
         Files.writeString(folder.resolve("schedstat"), "7 " + ms * 1_000_000 + " 3\n");
