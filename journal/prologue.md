@@ -32,6 +32,7 @@ Only the last was built.
 - **HLS** goes by checksums if one encoder made both, and else by the two ages, rounded towards a repeat. The overlap is the lesser of two estimates. From the later programme's start it is wrong once a window has slid; from its end, it is wrong by all of an encoder's drift.
 - **DASH** goes by the MPDs' dates, unless the ages say that those would drop over 10 s too much. A timeline cannot start earlier afterwards, so such a programme's starts a week before its encoder's. Gateways already moved a recording to its first segment, but only if its first period had slid; now they do for any.
 - **Names.** A restarted encoder uses them again, so earlier files get a prefix, or their periods new ids. Maps that travel in the index are told apart by a number that each programme counts from 0. Rereading found that two would have become one.
+- **Track numbers** start afresh too, so the join moves every track's edge past the earlier programme's, all by one amount (`Joint.numberedOn`). At first it did not, and HLS put new segments on the asset track until its numbers had caught up: 8 of 25 in `LiveOrderTest`, which was written for the library and found it. Gateways played them, and the library could not.
 
 ## An index that is only behind
 

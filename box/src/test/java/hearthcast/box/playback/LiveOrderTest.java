@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the viewer library lists of a live track that several editions have written. */
 class LiveOrderTest extends EventStage {
@@ -67,7 +66,7 @@ class LiveOrderTest extends EventStage {
         running.clear();
         cluster.stored.remove(SegmentKey.of(0, FIRST_MEDIA_TRACK, 2));
         encoder.segment(6, HIGH, LOW);
-        startOnTheStagesClock();
+        startOnTheStagesClock("top.m3u8");
         encodeFrom(7, 8);
 
         assertThat(order()).extracting(SegmentKey::title).containsExactly(0, 0, 1, 0, 0, 0, 1, 1);
@@ -75,13 +74,16 @@ class LiveOrderTest extends EventStage {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {12, 20})
-    void aPastThatWasOutOfReachComesFirstThoughItsNumbersWereUsedAgain(int segmentsWithoutIt) throws Exception {
+    @CsvSource({"top.m3u8, 3", "top.m3u8, 20", "top.mpd, 3", "top.mpd, 20", "top.m3u8 top.mpd, 3"})
+    void aPastThatWasOutOfReachComesFirstThoughItsNumbersWereUsedAgain(String manifests, int segmentsWithoutIt)
+            throws Exception {
         encoder.window = 100;
         encoder.isEvent = true;
         cluster.clocks = () -> Map.of(0, 5_000_000 + nowMs);
-        startOnTheStagesClock();
-        encodeFrom(0, 12);
+        startOnTheStagesClock(manifests);
+        encodeFrom(0, 11);
+        encoder.segment(11, HIGH);
+        pass(2_000);
         running.clear();
         cluster.isOutOfSight = key -> SegmentKey.title(key) == 0;
         encoder = new ScriptedEncoder(folder.resolve("b"), "b");
@@ -89,13 +91,16 @@ class LiveOrderTest extends EventStage {
         encoder.ladder(HIGH, LOW);
         encoder.window = 100;
         encoder.isEvent = true;
-        startOnTheStagesClock();
+        startOnTheStagesClock(manifests);
         encodeFrom(0, segmentsWithoutIt);
         cluster.isOutOfSight = null;
         encodeFrom(segmentsWithoutIt, 25);
 
         assertThat(played().subList(0, 12)).isEqualTo(moments("a 900 ", 0, 12));
         assertThat(played().stream().skip(12)).isEqualTo(moments("b 900 ", 0, 25));
+        assertThat(cluster.stored.get(SegmentKey.onTrack(order().getLast(), FIRST_MEDIA_TRACK + 1)))
+                .asString(UTF_8)
+                .isEqualTo("b 300 24");
     }
 
     @Test
@@ -113,9 +118,9 @@ class LiveOrderTest extends EventStage {
         assertThat(played()).containsExactly("video 0", "+", "video 1");
     }
 
-    private void startOnTheStagesClock() {
+    private void startOnTheStagesClock(String manifests) {
         LiveEnv env = new LiveEnv(() -> Instant.parse("2026-01-01T00:00:02Z").plusMillis(nowMs), Runnable::run);
-        Input input = new Input(encoder.manifests("top.m3u8"), SourceAccess.NONE);
+        Input input = new Input(encoder.manifests(manifests), SourceAccess.NONE);
         running.add(new LiveChannel(cluster, "tv", input, 3000, false, env, notices::add));
     }
 

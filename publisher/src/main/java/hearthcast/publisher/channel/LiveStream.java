@@ -11,6 +11,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.publisher.live.Adoption;
+import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.live.LiveFiles;
@@ -196,7 +197,7 @@ public final class LiveStream {
         }
         LiveStream fresh = streams.get();
         fresh.live.reserveTracks(outcome.tracks());
-        return leapTo(fresh, joined, destination, false, nowMs);
+        return leapTo(fresh, Joint.numberedOn(joined, lastIndex(), fresh.live.files), destination, false, nowMs);
     }
 
     LiveTitle live() {

@@ -7,6 +7,7 @@ import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.origin.source.HttpSource.Stat;
 import hearthcast.publisher.live.Adoption;
+import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveBacklog;
 import hearthcast.publisher.live.LiveFiles.Placed;
@@ -99,10 +100,7 @@ final class LivePlaylist {
     /** A new session lists the last segment that was taken among so many of its newest, if at all. */
     private static final int NEAR_EDGE = 4;
 
-    /** Before a playlist's path, the note with its newest segment's track, sequence there, and number at the encoder. */
-    private static final String EDGE_NOTE = "edge ";
-
-    /** Likewise, how many restarts it has counted. */
+    /** Before a playlist's path, the note of how many restarts it has counted. */
     private static final String RESTARTS_NOTE = "restarts ";
 
     private final LiveTitle title;
@@ -244,7 +242,7 @@ final class LivePlaylist {
         title.notes.compute(RESTARTS_NOTE + path(), (_, _) -> restarts == 0 ? null : Integer.toString(restarts));
         synchronized (window) {
             if (edgeNote != null) {
-                title.notes.put(EDGE_NOTE + path(), edgeNote);
+                title.notes.put(Joint.EDGE_NOTE + path(), edgeNote);
             }
             title.notes.compute(TitleIndex.ENDING_NOTE + path(), (_, _) -> cameWithEnd && !over ? "" : null);
             title.notes.compute(
@@ -261,7 +259,7 @@ final class LivePlaylist {
         leap = past.next() < 0 ? null : from.leap();
         time.adopt(from.missedMs(), from.atMs());
         Placed newest = window.newest();
-        edgeNote = from.index().notes().get(EDGE_NOTE + path());
+        edgeNote = from.index().notes().get(Joint.EDGE_NOTE + path());
         if (edgeNote != null) {
             long[] fields = Arrays.stream(edgeNote.split(" "))
                     .mapToLong(Long::parseLong)

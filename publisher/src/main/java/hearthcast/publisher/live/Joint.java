@@ -3,6 +3,7 @@ package hearthcast.publisher.live;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
+import hearthcast.core.catalog.SegmentKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.Map;
 public final class Joint {
     /** A later programme's timeline starts so long before its encoder's, which leaves room for the earlier one. */
     public static final long ROOM_MS = 7 * 86_400_000L;
+
+    /** Before a playlist's path, the note with its newest segment's track, sequence there, and number at the encoder. */
+    public static final String EDGE_NOTE = "edge ";
 
     public final TitleIndex earlier;
     public final TitleIndex later;
@@ -54,6 +58,39 @@ public final class Joint {
     /** The later programme's, and those that were kept. */
     public Map<String, List<Piece>> files() {
         return files;
+    }
+
+    /**
+     * Moves the edge of every track on by as many sequences as any needs to clear the earlier programme's, so rungs stay in step.
+     *
+     * @param files of the publisher that is to adopt the result
+     */
+    public static TitleIndex numberedOn(TitleIndex joined, TitleIndex later, LiveFiles files) {
+        Map<Integer, Integer> edges = newestByTrack(later);
+        Map<String, String[]> noted = new HashMap<>();
+        joined.notes().forEach((subject, note) -> {
+            if (subject.startsWith(EDGE_NOTE)) {
+                String[] fields = note.split(" ", 3);
+                noted.put(subject, fields);
+                edges.computeIfPresent(Integer.parseInt(fields[0]), (_, _) -> Integer.parseInt(fields[1]));
+            }
+        });
+        Map<Integer, Integer> used = newestByTrack(joined);
+        int by = edges.entrySet().stream()
+                .mapToInt(edge -> used.getOrDefault(edge.getKey(), 0) - edge.getValue())
+                .reduce(0, Math::max);
+        edges.forEach((track, sequence) -> files.onStored(track, sequence + by));
+        Map<String, String> notes = new HashMap<>(joined.notes());
+        noted.forEach((subject, fields) ->
+                notes.put(subject, fields[0] + " " + (Integer.parseInt(fields[1]) + by) + " " + fields[2]));
+        return joined.with(joined.playlists(), joined.files(), notes, joined.pages());
+    }
+
+    private static Map<Integer, Integer> newestByTrack(TitleIndex index) {
+        Map<Integer, Integer> newest = new HashMap<>();
+        index.keys(0).forEach(key -> newest.merge(SegmentKey.track(key), SegmentKey.sequence(key), Math::max));
+        newest.keySet().removeIf(track -> track < TrackLayout.FIRST_MEDIA_TRACK || track == TrackLayout.KEY_TRACK);
+        return newest;
     }
 
     /** Bytes that travel in an index are told apart by their numbers alone. */
