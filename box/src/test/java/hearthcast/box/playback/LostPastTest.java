@@ -21,9 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,6 +130,84 @@ class LostPastTest extends ChannelStage {
 
         assertThat(played()).isEqualTo(moments("a", 0, 10 + more));
         assertThat(cluster.current("tv").id()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "top.m3u8, 20, false",
+        "top.m3u8, 0, false",
+        "top.m3u8, 20, true",
+        "top.mpd, 20, false",
+        "top.mpd, 0, false",
+        "top.mpd, 20, true"
+    })
+    void whatTheEncoderNoLongerHasComesBackFromBoxes(String entry, int more, boolean inNewEdition) throws Exception {
+        manifest = entry;
+        Map<Long, byte[]> held = loseWhatTheEncoderHasDeleted();
+        cluster.boxes = key -> CompletableFuture.completedFuture(held.get(key));
+        if (inNewEdition) {
+            cluster.crashedUnder = 0;
+        }
+
+        for (int segment = 10; segment < 10 + more; segment++) {
+            encoder.segment(segment, HIGH, LOW);
+            outlast(SEGMENT_MS);
+        }
+        encoder.end(HIGH, LOW);
+        pass(5_000);
+
+        assertThat(states.values()).containsOnly(State.ENDED);
+        assertThat(cluster.current("tv").id()).isEqualTo(inNewEdition ? 1 : 0);
+        assertThat(played()).isEqualTo(moments("a", 0, 10 + more));
+        assertThat(notices).noneMatch(notice -> notice.contains("on no origin"));
+    }
+
+    @Test
+    void boxesThatWereBusyAreAskedAgainButNotForEver() throws Exception {
+        Map<Long, byte[]> held = loseWhatTheEncoderHasDeleted();
+        long gone = SegmentKey.of(0, TrackLayout.FIRST_MEDIA_TRACK, 1);
+        Map<Long, Integer> asks = new HashMap<>();
+        cluster.boxes = key -> CompletableFuture.completedFuture(
+                asks.merge(key, 1, Integer::sum) < 2 || key == gone ? null : held.get(key));
+
+        air(10, 70);
+
+        assertThat(held.keySet())
+                .filteredOn(key -> !cluster.stored.containsKey(key))
+                .containsExactly(gone);
+        assertThat(asks).containsOnlyKeys(held.keySet()).containsEntry(gone, 3);
+    }
+
+    /** What is guaranteed where no copy is left: nothing takes its place, the rest ends in time, and the operator is told. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boxesThatHangOrHaveOtherBytesCostNothingMore(boolean hang) throws Exception {
+        Map<Long, byte[]> held = loseWhatTheEncoderHasDeleted();
+        cluster.boxes =
+                _ -> hang ? new CompletableFuture<>() : CompletableFuture.completedFuture("b 900 1".getBytes(UTF_8));
+
+        air(10, 25);
+        encoder.end(HIGH, LOW);
+        pass(20_000);
+
+        assertThat(states.values()).containsOnly(State.ENDED);
+        assertThat(cluster.stored).doesNotContainKeys(held.keySet().toArray(Long[]::new));
+        assertThat(cluster.get("tv/900-1.m4s").statusCode()).isEqualTo(503);
+        assertThat(cluster.text("tv/900-24.m4s")).isEqualTo("a 900 24");
+        assertThat(notices).anyMatch(notice -> notice.startsWith("12 listed segments are on no origin"));
+    }
+
+    /** Of ten segments, the first six. Returns what the origins had of them. */
+    private Map<Long, byte[]> loseWhatTheEncoderHasDeleted() throws IOException {
+        onAir(10);
+        Map<Long, byte[]> lost = new HashMap<>(cluster.stored);
+        lost.keySet().removeIf(key -> !isMedia(key) || SegmentKey.sequence(key) >= 6);
+        cluster.stored.keySet().removeAll(lost.keySet());
+        for (int segment = 0; segment < 6; segment++) {
+            Files.delete(encoder.folder.resolve(HIGH + "-" + segment + ".m4s"));
+            Files.delete(encoder.folder.resolve(LOW + "-" + segment + ".m4s"));
+        }
+        return lost;
     }
 
     @Test

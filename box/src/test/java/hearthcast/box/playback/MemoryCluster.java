@@ -101,6 +101,9 @@ public final class MemoryCluster
     /** Runs whenever a publisher asks what is stored. */
     public volatile Runnable onStock = () -> {};
 
+    /** What boxes give to a publisher that asks, or null. */
+    public volatile LongFunction<CompletableFuture<byte[]>> boxes = _ -> CompletableFuture.completedFuture(null);
+
     /** The origins' calendars. */
     public volatile Supplier<Map<Integer, Long>> clocks = Map::of;
 
@@ -344,6 +347,11 @@ public final class MemoryCluster
         return stored.subMap(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0)).keySet().stream()
                 .filter(key -> read(key) != null && !signedParts.contains(key))
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> recall(long key, long newest) {
+        return boxes.apply(key);
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A standing audit of a listed edition. It compares all that the last index needs with what the origins in reach hold, and sends again
- * what they lack: pages from memory, and files from the encoder if that still lists the same bytes. It does not ask why they are missing,
+ * what they lack: pages from memory, and files from the encoder if that still lists the same bytes, or else from boxes. It does not ask why they are missing,
  * or who listed them. The edge does not wait for it, and the end does. For one thread at a time.
  */
 final class Mending {
@@ -40,7 +41,7 @@ final class Mending {
     /** The last index that the origins have confirmed, and its key. */
     record Confirmed(TitleIndex index, long key) {}
 
-    private record Findings(int edition, Set<Long> missing, boolean lacksHead, int needed) {}
+    private record Findings(int edition, Set<Long> missing, boolean lacksHead, int needed, Map<Integer, Long> newest) {}
 
     /** @param dealtWith from the first on; the last of them may have failed */
     private record Turn(List<Reference> files, int dealtWith, boolean hasFailed) {}
@@ -49,6 +50,7 @@ final class Mending {
     private final LiveSource source;
     private final Pager pager;
     private final Executor background;
+    private final Recall recall;
     private final LiveRounds<Mending, Turn> rounds = new LiveRounds<>();
 
     /** What this pass has yet to read, newest first, since most players are there. */
@@ -70,6 +72,7 @@ final class Mending {
         this.source = source;
         this.pager = pager;
         this.background = background;
+        this.recall = new Recall(title);
     }
 
     /** Nobody else has written it, so an earlier edition's segments can have their own places again. */
@@ -80,6 +83,7 @@ final class Mending {
         auditMs = Long.MIN_VALUE;
         unread.clear();
         failed.clear();
+        recall.reset();
     }
 
     /** A new programme has nothing to audit yet. */
@@ -94,7 +98,7 @@ final class Mending {
     }
 
     boolean isBusy() {
-        return isUnaudited || rounds.isRunning(this) || !unread.isEmpty() || !failed.isEmpty();
+        return isUnaudited || rounds.isRunning(this) || !unread.isEmpty() || !failed.isEmpty() || recall.isBusy();
     }
 
     /** Audits it now, and for the last time. Origins that cannot tell hold up no end. */
@@ -125,6 +129,10 @@ final class Mending {
             takeTurn(nowMs);
         }
         rounds.await(false, nowMs).forEach(turn -> onTurn(turn, nowMs));
+        if (audit == null && unread.isEmpty() && !rounds.isRunning(this) && recall.isBusy()) {
+            recall.poll(store, hasRoom);
+            needsIndex |= !recall.isBusy() && title.files.pollHasMoved();
+        }
         if (hasUntold && !isBusy()) {
             tellOfLosses();
         }
@@ -149,12 +157,14 @@ final class Mending {
     private static Findings audit(EditionStore store, Confirmed last) throws IOException {
         int edition = SegmentKey.title(last.key);
         Set<Long> missing = last.index.keys(edition).boxed().collect(Collectors.toCollection(HashSet::new));
+        Map<Integer, Long> newest =
+                missing.stream().collect(Collectors.toMap(SegmentKey::rendition, key -> key, Math::max));
         missing.add(last.key);
         int needed = missing.size();
         for (int id : missing.stream().map(SegmentKey::title).distinct().toList()) {
             missing.removeAll(store.stock(id));
         }
-        return new Findings(edition, missing, missing.contains(last.key), needed);
+        return new Findings(edition, missing, missing.contains(last.key), needed, newest);
     }
 
     private void heed(FutureTask<Findings> done, long nowMs) {
@@ -172,6 +182,7 @@ final class Mending {
             hasUntold = true;
             beginPass(_ -> true);
         }
+        recall.onAudit(found.newest);
     }
 
     private void beginPass(Predicate<Lookalike> isDue) {

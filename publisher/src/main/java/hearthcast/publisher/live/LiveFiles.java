@@ -207,6 +207,10 @@ public final class LiveFiles {
     private final Set<Long> lost = new HashSet<>();
 
     private final Map<Lookalike, Set<Placed>> lostFiles = new HashMap<>();
+
+    /** By those of the {@link #lost} keys that players are offered, and that go through peers. */
+    private final Map<Long, Placed> lostMedia = new HashMap<>();
+
     private int edition;
     private boolean hasMoved;
 
@@ -329,6 +333,7 @@ public final class LiveFiles {
         edition = listedBy;
         lost.clear();
         lostFiles.clear();
+        lostMedia.clear();
         (keys.isEmpty() ? Map.<String, NavigableMap<Long, Placed>>of() : named)
                 .forEach((name, ofName) -> ofName.forEach((offset, placed) -> {
                     List<Long> its = placed.pieces.stream()
@@ -341,6 +346,9 @@ public final class LiveFiles {
                         lostFiles
                                 .computeIfAbsent(Lookalike.of(pathOf(name), offset), _ -> new HashSet<>())
                                 .add(placed);
+                        its.stream()
+                                .filter(key -> SegmentKey.track(key) != TrackLayout.KEY_TRACK)
+                                .forEach(key -> lostMedia.put(key, placed));
                     }
                 }));
         return !before.containsAll(lost);
@@ -378,6 +386,32 @@ public final class LiveFiles {
         });
     }
 
+    public synchronized List<Long> lostKeys() {
+        return List.copyOf(lost);
+    }
+
+    public synchronized boolean boxesMayRestore(long key) {
+        return lost.contains(key) && lostMedia.containsKey(key);
+    }
+
+    /** Like {@link #mend}, with the content that was signed under a lost key. Tells whether it was of use. */
+    public synchronized boolean restore(long key, byte[] content, boolean hasRoom) {
+        Placed placed = lostMedia.get(key);
+        if (placed == null || !lost.contains(key)) {
+            return false;
+        }
+        placed.pieces.replaceAll(piece -> {
+            if (!isLost(piece) || piece.key(edition) != key || !piece.matches(content)) {
+                return piece;
+            }
+            // Only in its own place may it be led by another file's rest.
+            int lead = SegmentKey.title(key) == edition ? 0 : (int) Math.max(0, -piece.offset());
+            byte[] bytes = Arrays.copyOfRange(content, lead, content.length);
+            return sentAgain(piece, piece.offset() + lead, bytes, lead == 0, hasRoom);
+        });
+        return !lost.contains(key);
+    }
+
     /** Whether a piece has been given another place since the last call. */
     public synchronized boolean pollHasMoved() {
         boolean had = hasMoved;
@@ -390,9 +424,10 @@ public final class LiveFiles {
         int from = (int) Math.max(0, piece.offset());
         byte[] bytes = Arrays.copyOfRange(content, from, (int) piece.end());
         boolean isSame = piece.checksum() != Piece.UNCHECKED && piece.matches(bytes);
-        if (!isSame && placed.hashedBytes < piece.end()) {
-            return piece;
-        }
+        return isSame || placed.hashedBytes >= piece.end() ? sentAgain(piece, from, bytes, isSame, hasRoom) : piece;
+    }
+
+    private Piece sentAgain(Piece piece, long from, byte[] bytes, boolean isSame, boolean hasRoom) {
         int track = piece.track();
         long key = piece.key(edition);
         boolean isMedia = track >= TrackLayout.FIRST_MEDIA_TRACK && track != TrackLayout.KEY_TRACK;
@@ -722,6 +757,7 @@ public final class LiveFiles {
         unsent.addAll(0, unconfirmed);
         lost.clear();
         lostFiles.clear();
+        lostMedia.clear();
         Set<List<Integer>> own = unsent.stream()
                 .map(part -> List.of(part.track(), part.sequence()))
                 .collect(Collectors.toSet());

@@ -20,6 +20,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     private final ControlClient control;
     private final OriginClient origins;
     private final ClusterCatalogue catalogue;
+    private final BoxCopies boxes;
     private final ClusterStore store;
     private final ClusterFence fence;
     private final Thread follower;
@@ -29,7 +30,8 @@ public final class ClusterDestination implements Destination, AutoCloseable {
         this.control = control;
         origins = OriginClient.open(cluster);
         catalogue = new ClusterCatalogue(cluster, control, origins);
-        store = new ClusterStore(cluster, origins, catalogue);
+        boxes = new BoxCopies(cluster);
+        store = new ClusterStore(cluster, origins, catalogue, boxes);
         fence = new ClusterFence(control, origins.fence(), catalogue);
         follower = Thread.ofVirtual().name("origin-addresses").start(this::keepFollowing);
     }
@@ -109,6 +111,7 @@ public final class ClusterDestination implements Destination, AutoCloseable {
     @Override
     public void close() {
         follower.interrupt();
+        boxes.close();
         origins.close();
     }
 

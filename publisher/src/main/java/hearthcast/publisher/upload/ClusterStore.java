@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,13 @@ final class ClusterStore implements EditionStore {
     private final ClusterDir cluster;
     private final OriginClient origins;
     private final ClusterCatalogue catalogue;
+    private final BoxCopies boxes;
 
-    ClusterStore(ClusterDir cluster, OriginClient origins, ClusterCatalogue catalogue) {
+    ClusterStore(ClusterDir cluster, OriginClient origins, ClusterCatalogue catalogue, BoxCopies boxes) {
         this.cluster = cluster;
         this.origins = origins;
         this.catalogue = catalogue;
+        this.boxes = boxes;
     }
 
     @Override
@@ -166,6 +169,11 @@ final class ClusterStore implements EditionStore {
     @Override
     public byte @Nullable [] readPart(long key) throws IOException {
         return contentOf(key, origins.readPart(key));
+    }
+
+    @Override
+    public CompletableFuture<byte @Nullable []> recall(long key, long newest) {
+        return boxes.fetch(key, newest);
     }
 
     private byte @Nullable [] contentOf(long key, @Nullable Segment segment) {

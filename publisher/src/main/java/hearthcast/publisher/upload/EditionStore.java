@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -110,6 +111,13 @@ public interface EditionStore {
     default byte @Nullable [] readPart(long key) throws IOException {
         return read(key);
     }
+
+    /**
+     * A live segment's verified content as boxes give it to a viewer, or null if none does. It neither blocks nor fails.
+     *
+     * @param newest the last key that is listed of its rendition
+     */
+    CompletableFuture<byte @Nullable []> recall(long key, long newest);
 
     /** Deletes a live track's segments below a sequence number. */
     void trim(int title, int track, int beforeSequence) throws IOException;
