@@ -68,7 +68,7 @@ public final class ControlCommand extends ReplicaCommand {
 
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
-            Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
+            Options.requireMbps("--cap-mbps", capMbps);
             long version = control.resume(capMbps == null ? null : Mbps.toBytesPerS(capMbps), stopped);
             long cap = control.listing().settings().cap().bytesPerS();
             if (capMbps != null && cap != Mbps.toBytesPerS(capMbps)) {

@@ -337,7 +337,7 @@ public final class SettingsCommands {
             if (title != null && fallback == null) {
                 throw new BadInput("--title goes with --fallback");
             }
-            Options.requireWithin("--cap-mbps", capMbps, 0, Mbps.MAX);
+            Options.requireMbps("--cap-mbps", capMbps);
             Options.requireWithin("--share-percent", sharePercent, 0, 100);
             String hours = fillHours == null
                     ? null
@@ -397,7 +397,7 @@ public final class SettingsCommands {
                 return FillLimits.UNLIMITED;
             }
             try {
-                Options.requireWithin("--fill-mbps", new BigDecimal(given), 0, Mbps.MAX);
+                Options.requireMbps("--fill-mbps", new BigDecimal(given));
                 return Mbps.toBytesPerS(new BigDecimal(given));
             } catch (NumberFormatException e) {
                 throw new BadInput("--fill-mbps takes a number or " + ANY + ", not '" + given + "'", e);

@@ -98,6 +98,9 @@ class CommandLineTest {
             origin --cluster @/c --index 99999999999                  | is not a whole number, or is too large
             box --join @/file --data @/new                            | file is not a join file
             box --join @/c/join.json --data @/new --gateway 8080      | --gateway: '8080' is not host:port
+            set --cluster @/c --fill-mbps 0.0000001                   | --fill-mbps must be 0 or at least 0.000008
+            set --cluster @/c --cap-mbps 0.0000001                    | --cap-mbps must be 0 or at least 0.000008
+            control resume --cluster @/c --cap-mbps 1e-7              | --cap-mbps must be 0 or at least 0.000008
             ledger export --cluster @/c --wait-s -1                   | --wait-s must be from 0
             control --cluster @/c --index 0 --data @/new --raft-peers 127.0.0.1:1 | --raft-peers takes 3
             control --cluster @/c                                     | control needs --cluster DIR --index I

@@ -2,6 +2,7 @@ package hearthcast.daemon.cli;
 
 import hearthcast.BadInput;
 import hearthcast.client.cluster.Hosts;
+import hearthcast.common.io.Mbps;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -58,6 +59,14 @@ public final class Options {
         BigDecimal exact = value instanceof BigDecimal decimal ? decimal : BigDecimal.valueOf(value.longValue());
         if (exact.compareTo(BigDecimal.valueOf(least)) < 0 || exact.compareTo(BigDecimal.valueOf(most)) > 0) {
             throw new BadInput(option + " must be from " + least + " to " + most + ", not " + value);
+        }
+    }
+
+    /** For a rate of which 0 has a meaning of its own, so that no other may be rounded to it. */
+    public static void requireMbps(String option, @Nullable BigDecimal mbps) {
+        requireWithin(option, mbps, 0, Mbps.MAX);
+        if (mbps != null && mbps.signum() > 0 && Mbps.toBytesPerS(mbps) == 0) {
+            throw new BadInput(option + " must be 0 or at least " + Mbps.format(1) + ", which is a byte a second");
         }
     }
 }
