@@ -34,6 +34,9 @@ class TipsTest {
     private static final long PORTER = Stage.address(2);
     private static final long STRANGER = Address.of(0x0e000001, 9);
 
+    /** Each tip earns a shard's credit 1, and costs it 3. */
+    private static final int RUNS_TO_DOUBT = 50;
+
     private final Stage stage = new Stage(SHARD_A);
     private final Shard shard = stage.shard(SHARD_A);
     private Home viewer;
@@ -105,6 +108,21 @@ class TipsTest {
 
     @Test
     void aShardWhoseTipsComeBackSendsMostNoticesItself() {
+        stage.catalog = Stage.ladder(RUNS_TO_DOUBT * 2 * Shelf.RUN);
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        stage.lost =
+                datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == PORTER);
+        play(RUNS_TO_DOUBT * Shelf.RUN);
+        long tips = count(ShardCounter.TIPS);
+        assertThat(count(ShardCounter.TIPS_RETURNED)).isEqualTo(tips).isEqualTo(RUNS_TO_DOUBT);
+
+        play(3 * Shelf.RUN);
+
+        assertThat(count(ShardCounter.TIPS)).as("after three more runs").isEqualTo(tips);
+    }
+
+    @Test
+    void butOneTipThatComesBackManyTimesCountsOnce() {
         start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
         stage.lost =
                 datagram -> isOrder(datagram) || (datagram.type() == TipDecoder.TEMPLATE_ID && datagram.to() == PORTER);
@@ -122,7 +140,7 @@ class TipsTest {
 
         play(2 * Shelf.RUN + 1);
 
-        assertThat(count(ShardCounter.TIPS)).as("of three runs arranged ahead").isEqualTo(2);
+        assertThat(count(ShardCounter.TIPS)).as("of three runs arranged ahead").isEqualTo(3);
     }
 
     @Test

@@ -5,6 +5,7 @@ import hearthcast.core.guard.RateCounter;
 import hearthcast.core.reach.Tips;
 import hearthcast.protocol.Address;
 import hearthcast.protocol.Counters;
+import hearthcast.protocol.Scatter;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.auth.Key;
 import hearthcast.protocol.auth.Mac;
@@ -14,6 +15,7 @@ import hearthcast.protocol.message.Router;
 import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.ServerLink;
+import hearthcast.protocol.wire.Sizes;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ final class Porters {
     private final Mac mac = new Mac();
     private final NoticeEncoder notice = new NoticeEncoder();
     private final RateCounter tipsByHolder = new RateCounter(1_000_000);
+    private final RateCounter returnsByGrant = new RateCounter(Sizes.GRANT_LIFE_US);
     private int credit = MOST_CREDIT;
     private int untried;
 
@@ -141,7 +144,9 @@ final class Porters {
                 && tipsByHolder.count(grant.holder(), 1, nowUs) <= MOST_TIPS_PER_S) {
             counters.increment(ShardCounter.TIPS_RETURNED);
             counters.increment(ShardCounter.NOTICES);
-            credit = Math.max(-MOST_CREDIT, credit - RETURN_COSTS);
+            // The notice may have been lost, so a repeat gets another. But it tells nothing new of porters.
+            boolean isFirst = returnsByGrant.count(Scatter.mix(box.id) + grant.number(), 1, nowUs) == 1;
+            credit = Math.max(-MOST_CREDIT, credit - (isFirst ? RETURN_COSTS : 0));
             box.porter = 0;
             link.send(box.candidates.address, box.id, box.epoch, mac, notice);
         }
