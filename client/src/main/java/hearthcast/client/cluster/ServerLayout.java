@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Topology;
-import io.netty.util.NetUtil;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -96,35 +96,48 @@ public record ServerLayout(
         long host = number >>> PORT_BITS;
         return Stream.of(host < FIRST_IPV4 ? null : Long.toString(host), ipv6.get(number))
                 .filter(Objects::nonNull)
-                .map(literal ->
-                        new InetSocketAddress(InetAddress.ofLiteral(literal), (int) (number & ((1 << PORT_BITS) - 1))))
+                .map(literal -> new InetSocketAddress(InetAddress.ofLiteral(literal), portOf(number)))
                 .toList();
+    }
+
+    /**
+     * How many a region has. Its ring alone does not tell two of one shard, on one host's consecutive ports, from one of two. But only a
+     * scheduler's first port serves the directory.
+     *
+     * @param sources all the region's URLs for the directory, in the schedulers' order: one for each of their hosts
+     */
+    public int schedulers(int region, List<URI> sources) {
+        Ring ring = regions.get(region);
+        int lastPort = ring.shards.stream().mapToInt(ServerLayout::portOf).max().orElse(-1);
+        return sources.stream().anyMatch(source -> source.getPort() == lastPort)
+                ? ring.shards.size()
+                : ring.schedulers();
     }
 
     /**
      * The place among a region's schedulers of the one that serves the directory at this URL, or -1 if that cannot be told.
      *
-     * @param sources all such URLs of the region, in the schedulers' order: one for each of their hosts
+     * @param lookUp gives a host's addresses, and is asked only if nothing else tells
      */
-    public int schedulerAt(int region, List<URI> sources, URI source) {
-        Ring ring = regions.get(region);
+    public int schedulerAt(int region, List<URI> sources, URI source, Function<String, List<InetAddress>> lookUp) {
+        List<Long> firsts = regions.get(region).shards.subList(0, schedulers(region, sources));
         int listed = sources.indexOf(source);
-        if (listed < 0 || sources.size() == ring.schedulers()) {
+        if (listed < 0 || sources.size() == firsts.size()) {
             return listed;
+        } else if (sources.size() == 2 * firsts.size()) {
+            return listed / 2;
         }
-        List<Integer> onPort = IntStream.range(0, ring.schedulers())
-                .filter(place -> (ring.shards.get(place) & ((1 << PORT_BITS) - 1)) == source.getPort())
-                .boxed()
-                .toList();
-        InetAddress host = NetUtil.createInetAddressFromIpAddressString(source.getHost());
-        List<Integer> fitting = onPort.stream()
-                .filter(place -> onPort.size() == 1
-                        || addresses(ring.shards.get(place)).contains(new InetSocketAddress(host, source.getPort())))
-                .toList();
-        if (fitting.size() == 1) {
-            return fitting.getFirst();
+        List<Long> fitting = new ArrayList<>(firsts);
+        fitting.removeIf(first -> portOf(first) != source.getPort());
+        if (fitting.size() > 1) {
+            List<InetAddress> found = lookUp.apply(source.getHost());
+            fitting.removeIf(first -> addresses(first).stream().noneMatch(own -> found.contains(own.getAddress())));
         }
-        return sources.size() == 2 * ring.schedulers() && onPort.contains(listed / 2) ? listed / 2 : -1;
+        return fitting.size() == 1 ? firsts.indexOf(fitting.getFirst()) : -1;
+    }
+
+    private static int portOf(long number) {
+        return (int) (number & ((1 << PORT_BITS) - 1));
     }
 
     public Topology topology() {

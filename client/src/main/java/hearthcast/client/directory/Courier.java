@@ -6,7 +6,10 @@ import hearthcast.client.directory.Inquirer.Call;
 import hearthcast.protocol.Backoff;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * 0.6.0 delays one call.
  */
 public final class Courier {
+    /** The target of a call by datagram whose body is a home's packed words. */
+    public static final String WORDS = "/words";
+
     /** Both tries are over before a {@link SecondOpinions second opinion} is sought. */
     private static final long FIRST_PATIENCE_MS = 150;
 
@@ -114,6 +120,27 @@ public final class Courier {
         note(with, answer, isTrial, sentMs);
         byte[] body = answer == null ? null : answer.body();
         return body != null ? body : byHttp(source, http, answer == null || !answer.isOnlyTry());
+    }
+
+    /** Tells a scheduler these words by datagram alone, for when its TCP port fails. Blocks. The first try only brings a cookie. */
+    public void say(URI source, List<Long> words) {
+        Long shard = shards.get(source);
+        Inquirer datagrams = inquirer;
+        Credentials current = me;
+        if (shard == null || datagrams == null || current == null) {
+            return;
+        }
+        ByteBuffer body = ByteBuffer.allocate(words.size() * Long.BYTES);
+        words.forEach(body::putLong);
+        Call call = new Call(WORDS, body.array());
+        try {
+            Answer declined = datagrams.ask(shard, current, call, 0, false, MOST_PATIENCE_MS);
+            if (declined != null) {
+                var _ = datagrams.ask(shard, current, call, declined.cookie(), false, MOST_PATIENCE_MS);
+            }
+        } catch (InterruptedIOException closing) {
+            // Nothing depends on its arrival.
+        }
     }
 
     private void note(Dealings with, @Nullable Answer answer, boolean isTrial, long sentMs) {

@@ -13,7 +13,6 @@ import hearthcast.client.health.Experience;
 import hearthcast.client.health.Subject;
 import hearthcast.common.process.Pause;
 import hearthcast.core.catalog.Catalog;
-import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.protocol.Backoff;
@@ -543,13 +542,19 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
                 return reply;
             }
         }
-        subject(source).ifPresent(experience::onAsked);
+        subject(source).ifPresent(silent -> {
+            experience.onAsked(silent);
+            if (experience.blames(silent)) {
+                // No report follows, and with every scheduler's port shut none ever would.
+                Thread.startVirtualThread(() -> courier.say(addresses.getFirst(), experience.words()));
+            }
+        });
         return null;
     }
 
     /** Empty but for the schedulers of the home's own region. */
     private Optional<Subject> subject(URI source) {
-        int place = placeOf(source);
+        int place = placeOf(whereabouts(), source);
         return place < 0
                 ? Optional.empty()
                 : Optional.of(new Subject(
@@ -559,23 +564,23 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     /** The one of such a scheduler's shards that this home calls it through. */
     private @Nullable Long shardOf(URI source) {
-        int place = placeOf(source);
+        Whereabouts known = whereabouts();
+        int place = placeOf(known, source);
         Credentials current = me;
-        if (place < 0 || current == null) {
+        if (known == null || place < 0 || current == null) {
             return null;
         }
-        Region own = topology().regions().get(region);
-        int local = Math.floorMod(Scatter.mix(current.id()), own.shards().size() / own.schedulers());
-        return own.shards()
-                .get((local * own.schedulers() + place) % own.shards().size());
+        List<Long> ring = known.layout().regions().get(region).shards();
+        int schedulers = known.layout().schedulers(region, known.sources().get(region));
+        int local = Math.floorMod(Scatter.mix(current.id()), ring.size() / schedulers);
+        return ring.get((local * schedulers + place) % ring.size());
     }
 
     /** Among the schedulers of the home's region, or -1. */
-    private int placeOf(URI source) {
-        Whereabouts known = whereabouts();
+    private int placeOf(@Nullable Whereabouts known, URI source) {
         return known == null || region >= known.sources().size()
                 ? -1
-                : known.layout().schedulerAt(region, known.sources().get(region), source);
+                : known.layout().schedulerAt(region, known.sources().get(region), source, Hosts::lookUp);
     }
 
     /** False if the source has failed. */

@@ -167,6 +167,7 @@ public final class Experience {
         List<Subject> due = new ArrayList<>();
         silences.forEach((subject, silence) -> {
             if (subject.service() != Service.LEDGER
+                    && subject.service() != Service.REPLICA
                     && silence.misses > 0
                     && !silence.isOpen
                     && silence.openUs == Times.NEVER
@@ -210,6 +211,10 @@ public final class Experience {
         return words();
     }
 
+    public synchronized boolean blames(Subject subject) {
+        return complaints().contains(subject);
+    }
+
     private List<Subject> complaints() {
         return said().stream()
                 .filter(Word::failed)
@@ -247,15 +252,20 @@ public final class Experience {
 
     /** A box that no shard answers either may have no UDP at all, and so cannot tell about the ledger. */
     private boolean hasFailed(Subject subject, Silence silence) {
-        boolean isLedger = subject.service() == Service.LEDGER;
+        long lastedUs = heardUs - silence.beganUs;
         return silence.misses >= 2
-                && heardUs - silence.beganUs >= (isLedger ? LEAST_UNPAID_US : LEAST_FAILING_US)
-                && (!isLedger || servedUs.keySet().stream().anyMatch(this::isAnsweringShard));
+                && switch (subject.service()) {
+                    case LEDGER -> lastedUs >= LEAST_UNPAID_US && isAnyAnswering(Service.SHARD);
+                    case REPLICA -> lastedUs >= LEAST_UNPAID_US && isAnyAnswering(Service.LEDGER);
+                    default -> lastedUs >= LEAST_FAILING_US;
+                };
     }
 
-    private boolean isAnsweringShard(Subject subject) {
-        Silence silence = silences.get(subject);
-        return subject.service() == Service.SHARD && (silence == null || silence.misses == 0);
+    private boolean isAnyAnswering(Service service) {
+        return servedUs.keySet().stream().anyMatch(subject -> {
+            Silence silence = silences.get(subject);
+            return subject.service() == service && (silence == null || silence.misses == 0);
+        });
     }
 
     /** A home keeps to one origin and one directory, so it needs the one that it has left for as long as it needs any. */

@@ -11,6 +11,7 @@ import hearthcast.protocol.message.AskHighestTermDecoder;
 import hearthcast.protocol.message.HelloDecoder;
 import hearthcast.protocol.message.HighestTermDecoder;
 import hearthcast.protocol.message.JoinDecoder;
+import hearthcast.protocol.message.RedirectDecoder;
 import hearthcast.protocol.message.SettledDecoder;
 import hearthcast.protocol.message.SubmitDecoder;
 import hearthcast.protocol.transfer.Segment;
@@ -40,6 +41,7 @@ public final class Lookout {
     private final long home;
     private final Inbound framed = new Inbound();
     private boolean isRetesting;
+    private long lastReplica;
 
     public Lookout(Experience experience, Directory directory, long home) {
         this.experience = experience;
@@ -114,10 +116,22 @@ public final class Lookout {
     public void onDatagram(DirectBuffer datagram, int length, long from) {
         if (isShard(from)) {
             experience.onServed(new Subject(Service.SHARD, from));
-        } else if (isOwn(datagram, length)
-                && (framed.type() == SettledDecoder.TEMPLATE_ID || framed.type() == HighestTermDecoder.TEMPLATE_ID)) {
-            ledger().forEach(experience::onServed);
+        } else if (isOwn(datagram, length)) {
+            switch (framed.type()) {
+                case SettledDecoder.TEMPLATE_ID, HighestTermDecoder.TEMPLATE_ID -> {
+                    ledger().forEach(experience::onServed);
+                    onReplicaHeard(from);
+                }
+                case RedirectDecoder.TEMPLATE_ID -> onReplicaHeard(from);
+                default -> {}
+            }
         }
+    }
+
+    /** A box takes the ledger's answers from any address. */
+    private void onReplicaHeard(long from) {
+        boolean isListed = directory.topology().ledgerGroups().stream().anyMatch(group -> group.contains(from));
+        experience.onServed(new Subject(Service.REPLICA, isListed ? from : lastReplica));
     }
 
     /**
@@ -158,7 +172,11 @@ public final class Lookout {
                     experience.onAsked(new Subject(Service.SHARD, to));
                 }
             }
-            case SubmitDecoder.TEMPLATE_ID, AskHighestTermDecoder.TEMPLATE_ID -> ledger().forEach(experience::onAsked);
+            case SubmitDecoder.TEMPLATE_ID, AskHighestTermDecoder.TEMPLATE_ID -> {
+                ledger().forEach(experience::onAsked);
+                experience.onAsked(new Subject(Service.REPLICA, to));
+                lastReplica = to;
+            }
             default -> {}
         }
     }

@@ -22,6 +22,8 @@ public record Subject(Service service, long server) {
         /** A scheduler's TCP port, under the number of its first shard. */
         DIRECTORY,
         /** Control's port for homes. */
-        ENROLMENT
+        ENROLMENT,
+        /** One replica of a ledger group. A box blames it only while another pays. */
+        REPLICA
     }
 }

@@ -2,6 +2,7 @@ package hearthcast.client.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ class ServerLayoutTest {
         "10.0.0.1 [fd00::1] 10.0.0.2, 0 0 1",
         "10.0.0.1 10.0.0.2 [fd00::2], 0 1 1",
         "a.example a6.example b.example b6.example, 0 0 1 1",
+        "a.known a6.known b.known, 0 0 1",
         "a.example a6.example b.example, -1 -1 -1"
     })
     void eachOfASchedulersHostsLeadsToThatSchedulerOrToNone(String hosts, String places) {
@@ -34,7 +36,39 @@ class ServerLayoutTest {
                 .toList();
 
         assertThat(sources)
-                .map(source -> String.valueOf(layout.schedulerAt(0, sources, source)))
+                .map(source -> String.valueOf(layout.schedulerAt(0, sources, source, ServerLayoutTest::lookUp)))
                 .containsExactly(places.split(" "));
+    }
+
+    /** The ring alone is the same for two schedulers on one host's consecutive ports as for one with two shards. */
+    @ParameterizedTest
+    @CsvSource({
+        "10.0.0.1:7000 10.0.0.1:7001, 0 1, 2",
+        "10.0.0.1:7000 [fd00::1]:7000 10.0.0.1:7001, 0 0 1, 2",
+        "10.0.0.1:7000 [fd00::1]:7000, 0 0, 1",
+        "10.0.0.1:7000, 0, 1"
+    })
+    void consecutivePortsAreOfOneSchedulerUnlessEachServesTheDirectory(String urls, String places, int schedulers) {
+        ServerLayout layout = new ServerLayout(
+                List.of(new ServerLayout.Ring("east", List.of(FIRST, FIRST + 1), 0)),
+                List.of(),
+                List.of(),
+                true,
+                Map.of());
+        List<URI> sources = Stream.of(urls.split(" "))
+                .map(url -> URI.create("http://" + url))
+                .toList();
+
+        assertThat(sources)
+                .map(source -> String.valueOf(layout.schedulerAt(0, sources, source, ServerLayoutTest::lookUp)))
+                .containsExactly(places.split(" "));
+        assertThat(layout.schedulers(0, sources)).isEqualTo(schedulers);
+    }
+
+    /** Only the names in "known" resolve. */
+    private static List<InetAddress> lookUp(String host) {
+        String literal = Map.of("a.known", "10.0.0.1", "a6.known", "fd00::1", "b.known", "10.0.0.2")
+                .getOrDefault(host, host);
+        return literal.endsWith(".example") ? List.of() : List.of(InetAddress.ofLiteral(literal));
     }
 }

@@ -86,6 +86,30 @@ class LookoutTest implements Directory, Dialer.Receiver, Requester {
     }
 
     @Test
+    void aSilentReplicaFailsOnlyWhileAnotherPays() {
+        repeat(8, () -> send(LEDGER + 2, HOME, new AskHighestTermEncoder()));
+        assertThat(complaints()).containsExactly(new Subject(Service.LEDGER, LEDGER));
+
+        send(LEDGER, HOME, new AskHighestTermEncoder());
+        receive(LEDGER, new HighestTermEncoder());
+        assertThat(complaints()).containsExactly(new Subject(Service.REPLICA, LEDGER + 2));
+        assertThat(experience.takeRetests()).isEmpty();
+
+        receive(LEDGER + 2, new RedirectEncoder());
+        assertThat(complaints()).isEmpty();
+    }
+
+    @Test
+    void aReplicaMayAnswerFromAnotherAddress() {
+        repeat(8, () -> {
+            send(LEDGER + 1, HOME, new AskHighestTermEncoder());
+            receive(LEDGER + 100, new HighestTermEncoder());
+        });
+
+        assertThat(complaints()).isEmpty();
+    }
+
+    @Test
     void anOriginFailsBySilenceAndNotByBeingFullOrOvertaken() {
         repeat(3, () -> bid(50_000, _ -> {}));
         repeat(3, () -> bid(900_000, receiver -> receiver.onTurnedAway(false)));

@@ -319,7 +319,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
 
     /** Only for a scheduler: takes homes' calls by datagram at one of its shards. */
     public <N extends Node> InquiryDesk<N> deskBefore(N shard, Env env) {
-        return new InquiryDesk<>(env, this, supply, Objects.requireNonNull(reports), shard);
+        return new InquiryDesk<>(env, this, supply, Objects.requireNonNull(reports), voices, shard);
     }
 
     /** What this scheduler's homes say of servers. */

@@ -2,6 +2,7 @@ package hearthcast.server.directory;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import hearthcast.client.directory.Courier;
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.ReportCodec;
@@ -22,8 +23,11 @@ import hearthcast.protocol.wire.ServerLink;
 import hearthcast.server.health.Voices;
 import hearthcast.transport.net.Addresses;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.security.SecureRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +61,7 @@ public final class InquiryDesk<N extends Node> implements Node {
     private final DirectorySupply supply;
     private final Outlet outlet;
     private final Reports reports;
+    private final Voices voices;
     private final N next;
     private final Inbound inbound = new Inbound();
     private final Outbound outbound = new Outbound();
@@ -67,12 +72,13 @@ public final class InquiryDesk<N extends Node> implements Node {
     private long repliesByHttp;
     private long httpTriedUs = Times.LONG_AGO;
 
-    InquiryDesk(Env env, Supplier<Keyring> keys, DirectorySupply supply, Reports reports, N next) {
+    InquiryDesk(Env env, Supplier<Keyring> keys, DirectorySupply supply, Reports reports, Voices voices, N next) {
         this.env = env;
         this.keys = keys;
         this.supply = supply;
         this.outlet = supply.outlet();
         this.reports = reports;
+        this.voices = voices;
         this.next = next;
         SecureRandom random = new SecureRandom();
         cookies = new Mac().use(new Key(random.nextLong(), random.nextLong()));
@@ -142,6 +148,8 @@ public final class InquiryDesk<N extends Node> implements Node {
         boolean isTrial = inquiry.isTrial() != 0;
         if (target.equals(Played.ROUTE)) {
             return !isTrial && isAt(from, period) ? report(body, from, mostBytes) : null;
+        } else if (target.equals(Courier.WORDS)) {
+            return !isTrial && isAt(from, period) && !keys.get().isRevoked(inbound.home()) ? words(body, from) : null;
         } else if (!target.startsWith(POLL) || isHttpUntried()) {
             return null;
         }
@@ -154,6 +162,15 @@ public final class InquiryDesk<N extends Node> implements Node {
         httpTriedUs = replies == repliesByHttp ? httpTriedUs : env.nowUs();
         repliesByHttp = replies;
         return env.nowUs() - httpTriedUs > HTTP_TRIED_EVERY_US;
+    }
+
+    private byte[] words(byte[] body, long from) {
+        LongBuffer packed = ByteBuffer.wrap(body).asLongBuffer();
+        voices.hear(
+                inbound.home(),
+                from,
+                IntStream.range(0, packed.capacity()).mapToObj(packed::get).toList());
+        return NOTHING;
     }
 
     /** Its answer may be left out. */

@@ -48,7 +48,7 @@ record Hearsay(double served, double failed, double singled, double slow) {
         Subject kindOf(Subject subject) {
             return switch (subject.service()) {
                 case PLAY, SHARD, DIRECTORY -> new Subject(subject.service(), region);
-                case ORIGIN -> new Subject(Service.ORIGIN, 0);
+                case ORIGIN, REPLICA -> new Subject(subject.service(), 0);
                 case LEDGER, ENROLMENT -> subject;
             };
         }

@@ -93,7 +93,8 @@ final class OwnCounts {
         return switch (post.service()) {
             case PLAY -> isCapFull(servers) || rate(servers, SHORT_MS, "origin_leases_shed") > 0 || losesAll(servers);
             case SHARD -> now(servers, "scheduler_boxes", Integer.toString(post.shard())) == 0;
-            case ENROLMENT -> true;
+            // A replica whose answers are lost counts all that a sound one does.
+            case ENROLMENT, REPLICA -> true;
             case DIRECTORY -> rate(servers, LONG_MS, "directory_egress_bytes") == 0 || repliesOnlyByDatagram(servers);
             case LEDGER ->
                 receiptsWait(servers) || isOverCap(post) || rate(servers, LONG_MS, "ledger_receipts_credited") == 0;
@@ -113,6 +114,7 @@ final class OwnCounts {
             case PLAY -> isCapFull(servers) ? Cause.CAP_FULL : losesAll(servers) ? Cause.UNDELIVERED : Cause.REFUSED;
             case ORIGIN -> losesAll(servers) ? Cause.UPLOADS_LOST : Cause.UNREACHABLE;
             case DIRECTORY, ENROLMENT -> Cause.UNREACHABLE;
+            case REPLICA -> ofDatagrams(growth(servers, ServerSockets.UNSENT), 0);
             case SHARD ->
                 ofDatagrams(
                         growth(servers, ServerSockets.UNSENT, "shard-" + shard),
@@ -150,7 +152,7 @@ final class OwnCounts {
             case DIRECTORY -> growth(servers, "directory_refused");
             case ENROLMENT -> growth(servers, DROPPED);
             case SHARD -> growth(servers, DROPPED, shard) + growth(servers, "scheduler_asks_over_cap", shard);
-            case LEDGER -> growth(servers, DROPPED) + growth(servers, "ledger_over_cap");
+            case LEDGER, REPLICA -> growth(servers, DROPPED) + growth(servers, "ledger_over_cap");
         };
         return turnedAway > 0;
     }

@@ -31,6 +31,15 @@ record Post(Service service, List<Server> servers, int shard, String region) {
         }
         for (int group = 0; group < spec.ledgerGroups(); group++) {
             add(posts, Service.LEDGER, layout.ledgerGroups().get(group).getFirst(), spec.ledgerGroup(group), 0);
+            for (int place = 0; place < ClusterSpec.REPLICAS; place++) {
+                long number = layout.ledgerGroups().get(group).get(place);
+                add(
+                        posts,
+                        Service.REPLICA,
+                        number,
+                        List.of(spec.ledgerGroup(group).get(place)),
+                        0);
+            }
         }
         for (int index = 0; index < spec.regions().size(); index++) {
             RegionSpec region = spec.regions().get(index);
@@ -49,7 +58,8 @@ record Post(Service service, List<Server> servers, int shard, String region) {
     }
 
     List<Failing> findings(Failing.Cause cause, double share) {
-        String protocol = service == Service.SHARD || service == Service.LEDGER ? "udp/" : "tcp/";
+        String protocol =
+                service == Service.SHARD || service == Service.LEDGER || service == Service.REPLICA ? "udp/" : "tcp/";
         return service == Service.PLAY
                 ? List.of(new Failing(region, cause, "", share))
                 : servers.stream()

@@ -5,6 +5,7 @@ import static hearthcast.server.control.TestCluster.title;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.directory.Courier;
 import hearthcast.client.directory.ExcerptQuery;
 import hearthcast.client.directory.ExcerptReply;
 import hearthcast.client.directory.HomeDirectory;
@@ -12,6 +13,8 @@ import hearthcast.client.directory.Inquirer;
 import hearthcast.client.directory.Inquirer.Call;
 import hearthcast.client.directory.Played;
 import hearthcast.client.directory.ReportCodec;
+import hearthcast.client.health.Subject;
+import hearthcast.client.health.Word;
 import hearthcast.client.viewing.Stint;
 import hearthcast.client.viewing.ViewSample;
 import hearthcast.client.viewing.ViewTally;
@@ -30,6 +33,7 @@ import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.control.TestCluster.Follower;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -169,6 +173,31 @@ class InquiryDeskTest {
 
         HomeDirectory.start(cluster.dir().join(), 0, temp).close();
         eventually("polls are answered again", () -> isAnswered(POLL, 0, HERE));
+    }
+
+    /** With no box to beat, nothing else could carry that word. */
+    @Test
+    void aHomeSaysByDatagramThatTheTcpPortFailsIt() throws Exception {
+        Courier courier = new Courier(() -> 0);
+        Inquirer[] inquirer = new Inquirer[1];
+        inquirer[0] = new Inquirer((_, datagram) -> {
+            if (deliver(datagram, ELSEWHERE)) {
+                inquirer[0].onDatagram(new UnsafeBuffer(answers.getLast()), answers.getLast().length);
+            }
+        });
+        URI source = URI.create("http://scheduler:7300");
+        courier.sendThrough(inquirer[0]);
+        courier.sealAs(me);
+        courier.locate(source, 7L);
+        List<Long> words = List.of(new Word(new Subject(Subject.Service.DIRECTORY, 7), Word.Outcome.FAILED, 1).pack());
+        assertDeclined(new Call(Courier.WORDS, new byte[Long.BYTES]), 0, HERE);
+        assertThat(scheduler.sync().voices().recent()).noneMatch(voice -> voice.home() == me.id());
+
+        eventually("it is heard", () -> {
+            courier.say(source, words);
+            return scheduler.sync().voices().recent().stream()
+                    .anyMatch(voice -> voice.home() == me.id() && voice.words().equals(words));
+        });
     }
 
     @Test

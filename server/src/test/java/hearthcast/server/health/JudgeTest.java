@@ -95,6 +95,25 @@ class JudgeTest {
                 .containsExactlyInAnyOrder("ledger-0", "ledger-1", "ledger-2");
     }
 
+    @Test
+    void aReplicaIsNamedAloneIfBoxesAreOnlyPaidThroughAnotherButNotForHavingBeenDown() {
+        HomesModel model = new HomesModel(0, 1).withHomes(2, 1);
+        Subject hidden = model.subjects(Service.REPLICA).get(1);
+        Runnable knock = () -> model.homes.forEach(home -> home.experience.onAsked(hidden));
+        model.stop(model.serverOf(hidden));
+        model.run(90, _ -> knock.run());
+        model.start(model.serverOf(hidden));
+        model.homes.forEach(home -> home.experience.onServed(hidden));
+        model.run(60, JudgeTest::noAlarm);
+
+        model.run(90, _ -> knock.run());
+
+        assertThat(model.judgement.findings())
+                .extracting(Failing::name, Failing::port)
+                .containsExactly(
+                        tuple("ledger-1", "udp/" + model.serverOf(hidden).port()));
+    }
+
     @ParameterizedTest
     @CsvSource({"LEDGER, ledger_over_cap", "LEDGER, reserved_dropped_bytes", "DIRECTORY, directory_refused"})
     void aServerThatTheCapStarvesIsNotBlamedOnItsDisksOrFirewalls(Service service, String counter) {
