@@ -96,9 +96,22 @@ final class Ranking {
 
     /** Among many cohorts some look bad by chance. There are no more of them than networks, so the bar rises with those. */
     private static boolean isAlarm(Votes votes, Votes all) {
+        double bar = Math.log(all.networks());
         return votes.troubled() >= MANY_NETWORKS
                 && votes.meanTrouble() >= Votes.NOTABLE_TROUBLE
-                && votes.surprise(Math.clamp(all.meanTrouble(), LEAST_USUAL, MOST_USUAL)) >= Math.log(all.networks());
+                && (votes.surprise(Math.clamp(all.meanTrouble(), LEAST_USUAL, MOST_USUAL)) >= bar
+                        || unanimity(votes, all) >= 2 * bar);
+    }
+
+    /**
+     * Minus the logarithm of the chance that every one of its networks is in trouble, if they are as the others. A few networks' mild
+     * trouble surprises no other way. It is a second try at each cohort, and so has a higher bar.
+     */
+    private static double unanimity(Votes votes, Votes all) {
+        double others = all.networks() - votes.networks();
+        return votes.troubled() < votes.networks() || others < 1
+                ? 0
+                : votes.networks() * Math.log(others / Math.max(1, all.troubled() - votes.troubled()));
     }
 
     private static ViewRow row(Merged one, int rank, boolean isAlarm) {

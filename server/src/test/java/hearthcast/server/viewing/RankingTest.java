@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("virtual-time")
 class RankingTest {
@@ -144,6 +146,22 @@ class RankingTest {
         assertThat(ViewComplaint.singled(fleet.rows()).stream()
                         .map(row -> row.cohort().words()))
                 .containsExactly("ISP isp-2", "title title-9");
+    }
+
+    /** As 20 s after its lines were cut, in a real trial. Three networks that are no one cohort, or two that are, may be chance. */
+    @ParameterizedTest
+    @CsvSource({"0 1 2, true", "0 1 2 5, true", "0 1, false", "0 3 6, false", "0 1 2 4 5 6, false"})
+    void aSmallIspRaisesAnAlarmOnceAllItsNetworksAndFewOthersAreInSomeTrouble(String troubled, boolean isAlarm) {
+        ViewingFleet fleet = new ViewingFleet(2);
+        for (int home = 0; home < 9; home++) {
+            long stalledMs = List.of(troubled.split(" ")).contains(Integer.toString(home)) ? 1_200 : 0;
+            fleet.tell(home % 2, home, address(home / 3, home), "0.7.0", stint(1, stalledMs));
+        }
+
+        assertThat(fleet.rows().stream()
+                        .filter(ViewRow::isAlarm)
+                        .map(row -> row.cohort().words()))
+                .containsExactlyElementsOf(isAlarm ? List.of("ISP isp-0") : List.of());
     }
 
     /** For a window. Titles and ISPs go by Zipf's law, and one home in 100 stalls for its own reasons. */
