@@ -1,6 +1,7 @@
 package hearthcast.box.playback;
 
 import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -393,6 +394,26 @@ class StandbyTest extends ChannelStage {
                 .containsAll(IntStream.range(14, 21)
                         .mapToObj(n -> "a 900 " + n + "+")
                         .toList());
+    }
+
+    /** A plain start may follow the packager's repair, and so gets back to the edge. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAStandbyKnowsFromItsPredecessorThatFilesGrowLate(boolean standby) throws Exception {
+        start(encoder, "top.m3u8", false);
+        encodeFrom(0, 3);
+        grow("900-1.m4s");
+        encodeFrom(3, 5);
+        running.clear();
+        start(encoder, "top.m3u8", standby);
+        encodeFrom(5, 12);
+
+        grow("900-11.m4s");
+        encodeFrom(12, 14);
+
+        assertThat(cluster.stored.values())
+                .map(bytes -> new String(bytes, UTF_8))
+                .contains(standby ? "a 900 11+" : "a 900 11", "a 300 12");
     }
 
     @Test

@@ -312,6 +312,7 @@ final class LiveStart {
                 calendar.millis(),
                 leaps ? new Leap(calendar, from.index, missedMs, false) : null);
         stream.adopt(destination, from.title, adoption, from.newest, nowMs);
+        stream.returnToEdge();
         return null;
     }
 }

@@ -337,6 +337,7 @@ public final class LiveStream {
         lateMs = IndexAge.lateMs(index);
         prologue = Prologue.of(index) != null ? Prologue.of(index) : prologue;
         pager.adopt(index);
+        live.stayBehindAs(index.notes());
         live.reserveTracks(title.tracks().size());
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {
@@ -361,6 +362,11 @@ public final class LiveStream {
         changedAtMs = nowMs;
         trimmedAtMs = nowMs;
         sentAtMs = nowMs;
+    }
+
+    /** For a plain start, which may follow the repair of a packager whose files grew late. */
+    void returnToEdge() {
+        live.stayBehindAs(Map.of());
     }
 
     /** Has an adopted stream go on in its edition, or says that the edition it has moved to is listed. */

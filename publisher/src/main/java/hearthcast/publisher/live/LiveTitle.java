@@ -11,6 +11,7 @@ import hearthcast.publisher.read.TrackSizes;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class LiveTitle {
     /** Before an MPD's path: the stretch of its timeline that has yet to be read. */
     public static final String OWED_NOTE = "owed ";
+
+    /** How many segments its publisher stayed behind, since files grew after they were listed. */
+    private static final String BEHIND_NOTE = "behind";
 
     /** The most fillers that coming back into step with other rungs is worth. */
     static final int MOST_FILLERS = 1024;
@@ -137,6 +142,17 @@ public final class LiveTitle {
         public @Nullable RuntimeException last() {
             return last;
         }
+    }
+
+    /** A file has grown, and its track now stays so many segments behind. */
+    void onGrowth(int segments) {
+        notes.merge(BEHIND_NOTE, Integer.toString(segments), BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+
+    /** Stays as far behind as the publisher of an index with these notes, so as not to lose the ends that taught that one. */
+    public void stayBehindAs(Map<String, String> earlier) {
+        behind.set(Integer.parseInt(earlier.getOrDefault(BEHIND_NOTE, "0")));
+        notes.compute(BEHIND_NOTE, (_, _) -> earlier.get(BEHIND_NOTE));
     }
 
     /** Two manifests would share files, which neither could then unseal. */

@@ -621,6 +621,7 @@ public final class LiveTrack {
             title.behind.accumulateAndGet(Math.min(taken.waitedFor + 1, MOST_BEHIND), Math::max);
         }
         staysBehind = true;
+        title.onGrowth(behind());
         title.notices.accept(file.shown() + " grew after it was listed, so some homes may lack its end. "
                 + (taken.waitedFor == behind()
                         ? "Waiting did not help"
