@@ -13,7 +13,7 @@ def shut(protocol, servers):
     gids, ports = (", ".join(map(str, each)) for each in ([n.gid for n in boxes + homes], [n.port for n in servers]))
     rule = "" if control else f"meta skgid {{ {gids} }} {protocol} dport {{ {ports} }} ip ttl set 7"
     nft(f"table ip shut {{ chain o {{ type filter hook output priority 0; {rule}; }}; chain i {{ type filter hook input priority 0; ip ttl 7 drop; }}; }}")
-def named(): return {n.name for n in led + sch for line in hc_status if n.name in line and "no answer at" in line}
+def named(): return {n.name for n in led + sch for line in hc_status if f":{n.port} " in line and "no answer at" in line}
 def names(servers, within):
     global hc_status
     began, due = now(), set() if control else {n.name for n in servers}
