@@ -4,6 +4,7 @@ import static hearthcast.client.index.TrackLayout.FIRST_MEDIA_TRACK;
 import static hearthcast.client.index.TrackLayout.INDEX_TRACK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hearthcast.client.index.LiveOrder;
 import hearthcast.client.index.TitleIndex;
@@ -13,6 +14,7 @@ import hearthcast.origin.source.SourceAccess;
 import hearthcast.publisher.channel.LiveChannel;
 import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.read.Input;
+import hearthcast.publisher.upload.TermUnknown;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the viewer library lists of a live track that several editions have written. */
 class LiveOrderTest extends EventStage {
@@ -105,17 +108,53 @@ class LiveOrderTest extends EventStage {
 
     @Test
     void whatAFileGainedComesAfterIt() throws Exception {
+        airAFileThatGrows();
+        airTheNext();
+
+        assertThat(played()).containsExactly("video 0", "+", "video 1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no index says which edition has the rest", withExceptions = AssertionError.class)
+    void soDoesWhatAnEditionsLastFileGained() throws Exception {
+        airAFileThatGrows();
+        running.clear();
+        start(encoder, "v.m3u8", false);
+        airTheNext();
+
+        assertThat(played()).containsExactly("video 0", "+", "video 1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it goes on the asset track", withExceptions = AssertionError.class)
+    void whatItsOwnPublisherSendsAgainInANewEditionIsListed() throws Exception {
+        encoder.window = 100;
+        LiveChannel channel = start(encoder, "top.m3u8", false);
+        encodeFrom(0, 6);
+        cluster.stored.remove(SegmentKey.of(0, FIRST_MEDIA_TRACK, 2));
+        cluster.crashedUnder = 0;
+        encoder.segment(6, HIGH, LOW);
+        for (long untilMs = nowMs + 7_000; nowMs < untilMs; nowMs += STEP_MS) {
+            var _ = catchThrowableOfType(TermUnknown.class, () -> channel.poll(nowMs));
+        }
+        encodeFrom(7, 8);
+
+        assertThat(played()).isEqualTo(moments("a 900 ", 0, 8));
+    }
+
+    private void airAFileThatGrows() throws IOException {
         encoder.write("0.ts", "video 0");
         list(1, "");
         start(encoder, "v.m3u8", false);
         pass(2_000);
         encoder.write("0.ts", "video 0+");
         pass(2_000);
+    }
+
+    private void airTheNext() throws IOException {
         encoder.write("1.ts", "video 1");
         list(2, "");
         pass(4_000);
-
-        assertThat(played()).containsExactly("video 0", "+", "video 1");
     }
 
     private void startOnTheStagesClock(String manifests) {
