@@ -14,6 +14,8 @@ public final class LiveOrder {
     private LiveOrder() {}
 
     /**
+     * Each key names the edition that has its segment.
+     *
      * @param listedBy the edition whose index this is
      * @param editions those that can be fetched from, in the order of their publication
      */
