@@ -37,6 +37,7 @@ public final class Fleet {
     private final SyntheticTitles titles;
     private final DatagramPaths paths;
     private final Overlay overlay;
+    private final FleetJunction junction;
     private final int[] populations;
 
     public Fleet(Rig rig, int index) {
@@ -48,6 +49,7 @@ public final class Fleet {
         titles = new SyntheticTitles(world, Signer.of(rig.cluster().manifestSigningKey()));
         paths = new DatagramPaths(world.scenario().network(), rig.cluster().spec());
         overlay = new Overlay(rig);
+        junction = new FleetJunction(rig.plan(), overlay);
         populations = new int[world.scenario().regions().size()];
         IntStream.range(0, world.homes()).forEach(home -> populations[world.region(home)]++);
     }
@@ -95,6 +97,10 @@ public final class Fleet {
 
     Overlay overlay() {
         return overlay;
+    }
+
+    FleetJunction junction() {
+        return junction;
     }
 
     int population(int region) {

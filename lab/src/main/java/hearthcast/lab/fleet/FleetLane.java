@@ -21,6 +21,7 @@ import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.rig.Plan;
 import hearthcast.lab.rig.Rig;
 import hearthcast.lab.world.Goodput;
+import hearthcast.lab.world.LateLine;
 import hearthcast.lab.world.TokenCache;
 import hearthcast.lab.world.ViewerDriver;
 import hearthcast.lab.world.World;
@@ -93,7 +94,8 @@ final class FleetLane implements ViewerDriver.Stage {
         world = rig.world();
         loop = new Loop("lane-" + number);
         timers = new DelayLine(loop);
-        tunnel = new Tunnel(timers, this::trueUs, this::send, this::onFromHome);
+        tunnel = new Tunnel(loop, timers, this::trueUs, fleet.junction(), this::send, this::onFromHome);
+        fleet.junction().add(number, tunnel);
         recorder = CsvRecorder.buffered(rig.dir().out(), plan.label("lane" + number), plan.run(world));
         leases = new LeaseLog(recorder);
         directory = new Listing(
@@ -107,7 +109,8 @@ final class FleetLane implements ViewerDriver.Stage {
         long address = Addresses.of(Hosts.resolve(plan.host(), plan.lanePort(number)));
         socket = DatagramSocket.bind(loop, address);
         fleet.overlay().publish(number, socket.address());
-        Arrays.stream(homes).forEach(home -> wires.put(home, new HomeWire(this, home, number)));
+        Int2ObjectHashMap<LateLine> lateLines = LateLine.of(world, homes);
+        Arrays.stream(homes).forEach(home -> wires.put(home, new HomeWire(this, home, number, lateLines.get(home))));
     }
 
     /** Call on the loop, once time 0 is known. */
@@ -356,6 +359,12 @@ final class FleetLane implements ViewerDriver.Stage {
         HomeWire wire = wires.get(fleet.overlay().homeAt(to));
         if (wire != null) {
             wire.arrive(datagram, datagram.capacity(), from, to);
+            return;
+        }
+        // It is for another fleet of this host.
+        long other = fleet.overlay().socketOf(to);
+        if (other != 0 && other != socket.address()) {
+            tunnel.send(other, datagram, datagram.capacity(), from, to, 0);
         }
     }
 

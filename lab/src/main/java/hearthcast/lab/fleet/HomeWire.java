@@ -5,6 +5,8 @@ import hearthcast.lab.rig.DelayLine;
 import hearthcast.lab.rig.Overlay;
 import hearthcast.lab.scenario.Event.Side;
 import hearthcast.lab.world.Attachment;
+import hearthcast.lab.world.DatagramBudget;
+import hearthcast.lab.world.LateLine;
 import hearthcast.lab.world.World;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Sender;
@@ -24,12 +26,14 @@ final class HomeWire implements Sender {
     private final Overlay overlay;
     private final DatagramPaths paths;
     private final Attachment attachment;
+    private final @Nullable LateLine lateLine;
     private final int home;
     private final int region;
     private int rebinds;
     private DatagramSocket.@Nullable Receiver receiver;
 
-    HomeWire(FleetLane lane, int home, int laneNumber) {
+    HomeWire(FleetLane lane, int home, int laneNumber, @Nullable LateLine lateLine) {
+        this.lateLine = lateLine;
         this.lane = lane;
         this.home = home;
         world = lane.world();
@@ -71,7 +75,8 @@ final class HomeWire implements Sender {
     @Override
     public void send(long to, DirectBuffer datagram, int length) {
         long from = attachment.send(to, lane.taskUs());
-        if (from == 0) {
+        long lateUs = lateUs();
+        if (from == 0 || lateUs == DatagramBudget.DROPPED) {
             return;
         }
         if (paths.isServer(to)) {
@@ -82,14 +87,15 @@ final class HomeWire implements Sender {
                         paths.isUnwrapped(to)
                                 ? DelayLine.copy(datagram, length)
                                 : Overlay.wrap(datagram, length, from, to),
-                        paths.delayUs(region, to));
+                        lateUs + paths.delayUs(region, to));
             }
             return;
         }
         lane.traffic().countBetweenHomes(datagram, length);
         int other = overlay.homeAt(to);
         if (other >= 0 && world.reachable(home, other) && !paths.loses()) {
-            long delayUs = paths.peerDelayUs(region, world.region(other))
+            long delayUs = lateUs
+                    + paths.peerDelayUs(region, world.region(other))
                     + (PeerPath.isPacket(datagram, length) ? 0 : paths.jitterUs());
             lane.tunnel().send(overlay.socketOf(to), datagram, length, from, to, delayUs);
         }
@@ -116,8 +122,22 @@ final class HomeWire implements Sender {
         }
     }
 
-    /** A datagram has come as far as the home's router. */
+    /** A datagram has come as far as the home's line. */
     void arrive(DirectBuffer datagram, int length, long from, long to) {
+        long lateUs = lateUs();
+        if (lateUs == 0) {
+            enter(datagram, length, from, to);
+        } else if (lateUs != DatagramBudget.DROPPED) {
+            DirectBuffer copy = DelayLine.copy(datagram, length);
+            lane.timers().after(lateUs, () -> enter(copy, length, from, to));
+        }
+    }
+
+    private long lateUs() {
+        return lateLine == null ? 0 : lateLine.waitUs(1, lane.taskUs());
+    }
+
+    private void enter(DirectBuffer datagram, int length, long from, long to) {
         long nowUs = lane.taskUs();
         if (receiver != null && (to == 0 ? attachment.openTo(from, nowUs) != 0 : attachment.letsIn(from, to, nowUs))) {
             receiver.onDatagram(datagram, length, from);

@@ -9,10 +9,11 @@ import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries packets between the homes of two lanes. A packet has to spend its delay somewhere, so it spends the first part
- * waiting for others that go to the same lane, and the rest there. Each bears the true time at which it is due. On
+ * waiting for others that go the same way, and the rest at its end. Each bears the true time at which it is due. On
  * virtual machines a datagram costs more than all that a home does with it. The lane's thread owns it.
  */
 final class Tunnel {
@@ -36,6 +37,18 @@ final class Tunnel {
         void onPacket(DirectBuffer packet, long from, long to);
     }
 
+    /** What the tunnels of one process share. Thread-safe. */
+    interface Junction {
+        /** Where packets for this home, and for all others behind its socket, wait. */
+        Bundle bundleFor(long socket, long to);
+
+        /** The tunnel of this home's lane, if that is in this process. */
+        @Nullable
+        Tunnel tunnelOf(long to);
+    }
+
+    private final Loop loop;
+    private final Junction junction;
     private final DelayLine timers;
     private final LongUnaryOperator trueUs;
     private final Sender sender;
@@ -44,7 +57,9 @@ final class Tunnel {
     private final UnsafeBuffer view = new UnsafeBuffer(0, 0);
 
     /** @param trueUs gives the true time of a reading of the loop's clock */
-    Tunnel(DelayLine timers, LongUnaryOperator trueUs, Sender sender, Exit exit) {
+    Tunnel(Loop loop, DelayLine timers, LongUnaryOperator trueUs, Junction junction, Sender sender, Exit exit) {
+        this.loop = loop;
+        this.junction = junction;
         this.timers = timers;
         this.trueUs = trueUs;
         this.sender = sender;
@@ -55,10 +70,10 @@ final class Tunnel {
     void send(long socket, DirectBuffer packet, int length, long from, long to, long delayUs) {
         Bundle bundle = bySocket.get(socket);
         if (bundle == null) {
-            bundle = new Bundle(socket);
+            bundle = junction.bundleFor(socket, to);
             bySocket.put(socket, bundle);
         }
-        bundle.add(packet, length, from, to, delayUs);
+        bundle.add(this, packet, length, from, to, delayUs);
     }
 
     /** Takes a datagram from another lane's tunnel, and ignores what cannot be one. */
@@ -70,10 +85,19 @@ final class Tunnel {
             int start = at;
             at += HEADER_BYTES + bundle.getChar(start + LENGTH_AT);
             if (at <= length) {
-                int waitUs = bundle.getInt(start + DUE_AT) - trueNowUs;
-                timers.notBefore(nowUs + waitUs - EARLY_US, () -> deliver(bundle, start));
+                long dueUs = nowUs + (bundle.getInt(start + DUE_AT) - trueNowUs) - EARLY_US;
+                Tunnel owner = junction.tunnelOf(Attachment.unpack(bundle.getLong(start + TO_AT)));
+                if (owner == null || owner.equals(this)) {
+                    hold(bundle, start, dueUs);
+                } else {
+                    owner.loop.execute(() -> owner.hold(bundle, start, dueUs));
+                }
             }
         }
+    }
+
+    private void hold(DirectBuffer bundle, int at, long untilUs) {
+        timers.notBefore(untilUs, () -> deliver(bundle, at));
     }
 
     private void deliver(DirectBuffer bundle, int at) {
@@ -82,7 +106,8 @@ final class Tunnel {
                 view, Attachment.unpack(bundle.getLong(at + FROM_AT)), Attachment.unpack(bundle.getLong(at + TO_AT)));
     }
 
-    private final class Bundle {
+    /** Any lane may add to it, and it leaves through the one whose packet has to go first. */
+    static final class Bundle {
         private final long socket;
         private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[DatagramSocket.MAX_BYTES]);
         private int filled;
@@ -92,11 +117,11 @@ final class Tunnel {
             this.socket = socket;
         }
 
-        void add(DirectBuffer packet, int length, long from, long to, long delayUs) {
+        private synchronized void add(Tunnel lane, DirectBuffer packet, int length, long from, long to, long delayUs) {
             if (filled + HEADER_BYTES + length > bytes.capacity()) {
-                flush();
+                flush(lane);
             }
-            long dueUs = trueUs.applyAsLong(timers.nowUs()) + delayUs;
+            long dueUs = lane.trueUs.applyAsLong(lane.timers.nowUs()) + delayUs;
             bytes.putLong(filled + FROM_AT, Attachment.pack(from));
             bytes.putLong(filled + TO_AT, Attachment.pack(to));
             bytes.putInt(filled + DUE_AT, (int) dueUs);
@@ -106,20 +131,20 @@ final class Tunnel {
             long byUs = dueUs - PASSAGE_US;
             if (byUs < leavesUs) {
                 leavesUs = byUs;
-                timers.after(delayUs - PASSAGE_US, () -> leave(byUs));
+                lane.timers.after(delayUs - PASSAGE_US, () -> leave(lane, byUs));
             }
         }
 
         /** A timer that an earlier one has overtaken lapses. */
-        private void leave(long plannedUs) {
+        private synchronized void leave(Tunnel lane, long plannedUs) {
             if (plannedUs == leavesUs) {
                 leavesUs = NEVER;
-                flush();
+                flush(lane);
             }
         }
 
-        private void flush() {
-            sender.send(socket, bytes, filled);
+        private void flush(Tunnel lane) {
+            lane.sender.send(socket, bytes, filled);
             filled = 0;
         }
     }

@@ -57,6 +57,16 @@ public final class Overlay {
         return number >= 0 && number / MOST_LANES < rig.world().homes() ? (int) (number / MOST_LANES) : -1;
     }
 
+    /** The host of the home that has this made-up address. */
+    public int hostOf(long address) {
+        return housing.hostOf(homeAt(address));
+    }
+
+    /** Its lane there. */
+    public static int laneOf(long address) {
+        return Math.floorMod(Attachment.numberAt(address), MOST_LANES);
+    }
+
     /** Says where a lane listens. Call it before its fleet reports that it is ready. */
     public void publish(int lane, long socket) {
         DrillDir.write(rig.dir().laneSocket(lane), socket);
@@ -69,7 +79,7 @@ public final class Overlay {
             return 0;
         }
         int host = housing.hostOf(home);
-        int lane = (int) (Attachment.numberAt(address) % MOST_LANES);
+        int lane = laneOf(address);
         int place = host * MOST_LANES + lane;
         if (sockets.get(place) == 0) {
             Plan plan = rig.plan();

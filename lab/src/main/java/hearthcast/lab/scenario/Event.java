@@ -54,6 +54,13 @@ public sealed interface Event {
 
     record BoxesPaused(long atUs, int region, double share, long forUs) implements OnBoxes {}
 
+    /**
+     * A share of the region's boxes and viewers are behind a line that holds each packet for {@code delayUs}, and queues what exceeds
+     * {@code packetsPerS} for each of them for up to {@code queueUs}.
+     */
+    record HomesLate(long atUs, int region, double share, long forUs, int delayUs, double packetsPerS, int queueUs)
+            implements Event {}
+
     /** {@code announcedUs} is how long before {@code atUs} the audience is announced, or {@link #NEVER}. {@code partUs} is 0 without parts. */
     record Live(
             long atUs, int region, int joins, long overUs, long forUs, long behindLiveUs, long announcedUs, int partUs)

@@ -13,10 +13,13 @@ import java.util.List;
 
 /** Reads {@code [[event]]} tables against the regions, classes and titles that they may name. */
 record EventReader(Library library, List<Area> regions, List<BoxClass> classes, int origins) {
+    private static final int USUAL_QUEUE_US = 1_000_000;
+
     private enum Kind {
         BOXES_OFFLINE("region share over_s class back_after_s habit"),
         BOXES_SLOW("region share uplink_share for_s"),
         BOXES_PAUSED("region share for_s"),
+        HOMES_LATE("region share for_s delay_ms packets_per_s queue_ms"),
         LIVE_EVENT("joins over_s for_s behind_live_s region announced_s part_s"),
         TITLE_SURGE("rank joins over_s region"),
         KILL("role index region back_after_s disk"),
@@ -59,6 +62,7 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes, 
                         table.seconds("for_s"));
             case BOXES_PAUSED ->
                 new Event.BoxesPaused(atUs, region(table), table.share("share"), table.seconds("for_s"));
+            case HOMES_LATE -> homesLate(table, atUs);
             case LIVE_EVENT ->
                 new Event.Live(
                         atUs,
@@ -101,6 +105,20 @@ record EventReader(Library library, List<Area> regions, List<BoxClass> classes, 
                         table.number("share", 0.01, 0.99),
                         table.seconds("spell_s", 0.01, 60));
         };
+    }
+
+    private Event homesLate(Table table, long atUs) {
+        if (!table.has("delay_ms") && !table.has("packets_per_s")) {
+            throw table.problem("kind", "needs delay_ms or packets_per_s");
+        }
+        return new Event.HomesLate(
+                atUs,
+                region(table),
+                table.share("share"),
+                table.seconds("for_s"),
+                ScenarioReader.delayUs(table, "delay_ms"),
+                table.has("packets_per_s") ? table.number("packets_per_s", 0.01, 1e6) : Double.POSITIVE_INFINITY,
+                table.has("queue_ms") ? ScenarioReader.delayUs(table, "queue_ms") : USUAL_QUEUE_US);
     }
 
     private Event badLink(Table table, long atUs) {

@@ -20,6 +20,9 @@ record EventWords(Scenario scenario) {
                 boxes(slow, Event.ANY) + " slow to " + percent(slow.uplinkShare()) + " of their uplink "
                         + lasting(slow.forUs());
             case Event.BoxesPaused paused -> boxes(paused, Event.ANY) + " freeze " + lasting(paused.forUs());
+            case Event.HomesLate late ->
+                percent(late.share()) + " of the homes" + in(late.region()) + " are behind a late line "
+                        + lasting(late.forUs());
             case Event.Live live ->
                 crowd(live) + " join a live stream " + over(live.overUs()) + "; it runs " + lasting(live.forUs())
                         + (live.announcedUs() == Event.NEVER

@@ -60,6 +60,7 @@ public final class ScenarioFacts {
             case Event.BoxesOffline offline -> offline.overUs() + offline.backAfterUs();
             case Event.BoxesSlow slow -> slow.forUs();
             case Event.BoxesPaused paused -> paused.forUs();
+            case Event.HomesLate late -> late.forUs();
             case Event.Live live -> live.forUs();
             case Event.TitleSurge surge -> surge.overUs();
             case Event.OnServers fault -> fault.forUs();

@@ -11,6 +11,7 @@ import hearthcast.lab.scenario.Scenario.BoxClass;
 import hearthcast.lab.world.Dice.Use;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.protocol.auth.Receipt;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -214,6 +215,12 @@ public final class World {
                         * (double) routers().meanRebindUs()
                         / 1e6);
         return atUs < scenario.durationUs() ? atUs : Long.MAX_VALUE;
+    }
+
+    int[] hitAmong(int[] homes, int number, Event.HomesLate event) {
+        return Arrays.stream(homes)
+                .filter(home -> region(home) == event.region() && dice.unit(Use.EVENT, home, ~number) < event.share())
+                .toArray();
     }
 
     /** Writes the rows that describe one home. */

@@ -2,6 +2,7 @@ package hearthcast.lab.sim.net;
 
 import hearthcast.lab.world.Attachment;
 import hearthcast.lab.world.DatagramBudget;
+import hearthcast.lab.world.LateLine;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class Machine extends AccessLink {
     /** Only a scheduler's machine has one, and an origin's, for its link. */
     @Nullable
     DatagramBudget budget;
+
+    @Nullable
+    LateLine lateLine;
 
     /** Only an origin's machine has one, from its first start. */
     @Nullable
@@ -97,6 +101,11 @@ public final class Machine extends AccessLink {
         if (attachment.rebind()) {
             severTransfers();
         }
+    }
+
+    /** How long so many packets wait on a home's line, or {@link DatagramBudget#DROPPED}. Call it on its lane. */
+    long lateUs(int packets) {
+        return lateLine == null ? 0 : lateLine.waitUs(packets, lane.nowUs());
     }
 
     List<Long> ownAddresses() {

@@ -6,6 +6,7 @@ import hearthcast.lab.sim.net.Machine.Kind;
 import hearthcast.lab.world.Attachment;
 import hearthcast.lab.world.DatagramBudget;
 import hearthcast.lab.world.Goodput;
+import hearthcast.lab.world.LateLine;
 import hearthcast.lab.world.World;
 import hearthcast.protocol.wire.ServerLink;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,12 @@ public final class Network {
             machine.slots = kind == Kind.BOX ? world.offer(home).slots() : 0;
             machines.add(machine);
             planRebind(machine, 0);
+        }
+        for (List<Machine> together : machines.stream()
+                .collect(Collectors.groupingBy(machine -> machine.lane.number()))
+                .values()) {
+            LateLine.of(world, together.stream().mapToInt(Machine::number).toArray())
+                    .forEach((home, line) -> machines.get(home).lateLine = line);
         }
     }
 
@@ -237,7 +245,7 @@ public final class Network {
     /** How long a datagram waits to be read or sent here, or {@link DatagramBudget#DROPPED}. */
     private static long takeTurn(Machine machine) {
         if (machine.budget == null) {
-            return 0;
+            return machine.lateUs(1);
         }
         long nowUs = machine.lane.nowUs();
         long waitUs = machine.budget.waitUs(nowUs);

@@ -1,5 +1,6 @@
 package hearthcast.lab.sim.net;
 
+import hearthcast.lab.world.DatagramBudget;
 import hearthcast.lab.world.Goodput;
 import hearthcast.lab.world.UploadFault;
 import hearthcast.protocol.auth.Proof;
@@ -22,6 +23,9 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
 
     /** Linux's longest wait to repeat a segment of an open connection. */
     private static final int LONGEST_TCP_REPEAT_US = 120_000_000;
+
+    /** What a transfer costs a late line at either end. It waits there once each way, both before it begins. */
+    static final int PACKETS = 8;
 
     private static final int FIRST_REPEAT_US = 120_000;
     private static final int LONGEST_REPEAT_US = 300_000;
@@ -153,14 +157,19 @@ final class SimDownload extends FluidFlow<SimDownload> implements Transfer {
         boolean toHome = source.kind.isHome();
         long from = toHome ? holder().send(address) : holder().address();
         Network network = transfers.network;
+        long lateUs = holder().lateUs(PACKETS);
         if (from == 0
+                || lateUs == DatagramBudget.DROPPED
                 || network.drawLoss(lane)
                 || network.drawAddedLoss(holder(), source, lane.random)
                 || network.drawAddedLoss(source, holder(), lane.random)) {
             onMissed();
         } else {
             SimUpload other = upload;
-            lane.post(source.lane, oneWayUs, toHome ? () -> other.onRequest(from) : () -> other.onDialled(from));
+            lane.post(
+                    source.lane,
+                    oneWayUs + 2 * lateUs,
+                    toHome ? () -> other.onPulled(from) : () -> other.onDialled(from));
         }
     }
 
