@@ -31,7 +31,6 @@ These can be narrowed further, but not closed:
 - With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
 - With every scheduler dead and over about 8,000 homes for each origin, a home may wait longer than a request for its first turn at an origin.
 - A scheduler that hears no origin appoints live roots without regard to the cap.
-- A box that answers after freezing for 5 s can pass for an overloaded link, so the home stops hedging and asks no origin.
 - When a link that many homes share is suddenly overloaded and queues for seconds, more than the excess is refused for 12 s, and at worst everything.
 - hls.js stops when it is sent to a live channel's fallback, if the two number segments differently. That follows an encoder's restart within the channel's first window, its going back in a window of over 16 segments, or a takeover by an encoder with nearly the same numbers.
 - dash.js stays frozen until it is reloaded, if it tunes in while a live encoder is down and just after its publisher or scheduler has restarted.

@@ -25,12 +25,14 @@ final class Delay {
     private int calmTrips;
     private int slowTrips;
     private long promptSentUs = Times.LONG_AGO;
+    private long firstSlowBox;
+    private boolean isShared;
     private long latestUs;
     private long queueUs;
     private long heardUs = Times.LONG_AGO;
 
     /** Returns false for a trip that a far quicker one overtook or left with, which shows a slow box and no queue. */
-    boolean sample(long tookUs, long nowUs) {
+    boolean sample(long box, long tookUs, long nowUs) {
         if (heardUs - latestUs >= nowUs - tookUs && tookUs > 2 * latestUs + LEAST_QUEUE_US) {
             return false;
         }
@@ -49,6 +51,8 @@ final class Delay {
             // Trips that leave together return in order of their luck, so the last few of them are always slow.
             return false;
         } else {
+            firstSlowBox = slowTrips == 0 ? box : firstSlowBox;
+            isShared = slowTrips > 0 && (isShared || box != firstSlowBox);
             queueUs = slowTrips++ == 0 ? overUs : (queueUs + overUs) / 2;
         }
         return true;
@@ -57,6 +61,11 @@ final class Delay {
     /** Whether a trip that left after then has met no queue. */
     boolean wasClearAfter(long sentUs) {
         return promptSentUs > sentUs;
+    }
+
+    /** Whether the latest trips were all slow, and all to one box. */
+    boolean blamesOneBox() {
+        return slowTrips > 0 && !isShared;
     }
 
     void onDrained() {

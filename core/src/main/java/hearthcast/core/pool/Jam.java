@@ -116,18 +116,24 @@ public final class Jam {
         }
     }
 
-    /** @param homeIsBusy whether the reply may have waited at the home itself */
-    void onGreeted(long tookUs, boolean homeIsBusy, long nowUs) {
+    /**
+     * Returns false if other boxes have shown that the trip was slow for a reason of this box's own.
+     *
+     * @param homeIsBusy whether the reply may have waited at the home itself
+     */
+    boolean onGreeted(long box, long tookUs, boolean homeIsBusy, long nowUs) {
         // A box that was frozen answers when it wakes. No queue would have let a later bid pass, or is that long.
         boolean wasFrozen = tookUs > MOST_PATIENCE_US || (tookUs > PATIENCE_US && bids.wasClearAfter(nowUs - tookUs));
-        if (!wasFrozen && greetings.sample(tookUs, nowUs)) {
-            onTrip(greetings.queueUs(1, nowUs), homeIsBusy, nowUs);
+        if (wasFrozen || !greetings.sample(box, tookUs, nowUs)) {
+            return false;
         }
+        onTrip(sharedUs(greetings, 1, nowUs), homeIsBusy, nowUs);
+        return true;
     }
 
     /** A bid has brought its first bytes. Those pass every queue that a greeting does, and perhaps more. */
-    void onLeased(long tookUs, boolean homeIsBusy, long nowUs) {
-        if (!bids.sample(tookUs, nowUs)) {
+    void onLeased(long box, long tookUs, boolean homeIsBusy, long nowUs) {
+        if (!bids.sample(box, tookUs, nowUs)) {
             return;
         }
         long overUs = bids.queueUs(1, nowUs);
@@ -135,7 +141,7 @@ public final class Jam {
         if (overUs == 0) {
             greetings.onDrained();
         }
-        onTrip(overUs, homeIsBusy, nowUs);
+        onTrip(sharedUs(bids, 1, nowUs), homeIsBusy, nowUs);
     }
 
     /** @param stalled whether it would have been given up as silent, but for the grace */
@@ -170,7 +176,12 @@ public final class Jam {
     }
 
     private long queueUs(int trips, long nowUs) {
-        return Math.max(greetings.queueUs(trips, nowUs), bids.queueUs(trips, nowUs));
+        return Math.max(sharedUs(greetings, trips, nowUs), sharedUs(bids, trips, nowUs));
+    }
+
+    /** One box, however late, starts no jam. It may prolong one, in which the home has few. */
+    private long sharedUs(Delay delay, int trips, long nowUs) {
+        return delay.blamesOneBox() && !hold.isOn(nowUs) ? 0 : delay.queueUs(trips, nowUs);
     }
 
     /** A queue for the home's own processor is the strain's to answer, which lets go as soon as that has drained. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A box as its shard knows it. Each group of fields is written by the one class that its comment names. */
 final class Member {
+    static final long NO_TERM = -1;
 
     final long id;
     final int index;
@@ -74,7 +75,13 @@ final class Member {
 
     // RollCall
     boolean doubted;
-    long calledUs;
+    long calledUs = Times.LONG_AGO;
+
+    /** The term in which it has just missed a call, so that being heard does not end the doubt. */
+    long restsInTerm = NO_TERM;
+
+    /** Whether it had been late before that too. */
+    boolean isLate;
 
     // ShelfIndex
     long digest;

@@ -8,20 +8,21 @@ import org.junit.jupiter.api.Test;
 class DelayTest {
     private final Delay delay = new Delay();
     private long nowUs;
+    private long boxes;
 
     @Test
     void aLateAnswerThatAnotherOvertookIsNoQueue() {
         trips(10, 8_000);
-        delay.sample(50_000, nowUs + 1_000_000);
-        delay.sample(3_000_000, nowUs + 3_500_000);
+        delay.sample(++boxes, 50_000, nowUs + 1_000_000);
+        delay.sample(++boxes, 3_000_000, nowUs + 3_500_000);
         assertThat(delay.queueUs(1, nowUs + 3_500_000)).isZero();
     }
 
     @Test
     void norDoesItLengthenAQueueThatTheOtherMet() {
         trips(10, 8_000);
-        delay.sample(300_000, nowUs + 1_000_000);
-        delay.sample(3_000_000, nowUs + 3_500_000);
+        delay.sample(++boxes, 300_000, nowUs + 1_000_000);
+        delay.sample(++boxes, 3_000_000, nowUs + 3_500_000);
         assertThat(delay.queueUs(1, nowUs + 3_500_000)).isBetween(1L, 300_000L);
     }
 
@@ -59,7 +60,7 @@ class DelayTest {
     void theUnluckiestOfTripsThatLeftTogetherAreNoQueue() {
         trips(10, 50_000);
         for (long tookUs : new long[] {80_000, 140_000, 150_000, 160_000}) {
-            delay.sample(tookUs, nowUs + 1_000_000 + tookUs);
+            delay.sample(++boxes, tookUs, nowUs + 1_000_000 + tookUs);
         }
         assertThat(delay.queueUs(1, nowUs + 1_200_000)).isZero();
     }
@@ -74,7 +75,7 @@ class DelayTest {
     private void trips(int count, long tookUs) {
         for (int trip = 0; trip < count; trip++) {
             nowUs += 1_000_000;
-            delay.sample(tookUs, nowUs);
+            delay.sample(++boxes, tookUs, nowUs);
         }
     }
 }

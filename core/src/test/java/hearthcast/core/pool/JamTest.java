@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JamTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Jam jam = new Jam(random, new Strain(random));
     private long nowUs;
+    private long boxes;
 
     @BeforeEach
     void learnTheUsualTrip() {
@@ -65,14 +65,13 @@ class JamTest {
     @Test
     void aBoxThatAnswersAfterAFreezeIsNoJam() {
         greet(9_000_000, false);
-        jam.onLeased(8_000, false, nowUs + 1_500_000);
+        jam.onLeased(++boxes, 8_000, false, nowUs + 1_500_000);
         greet(1_500_000, false);
         assertThat(jam.isOn(nowUs)).isFalse();
     }
 
     /** No later bid has overtaken it, as in world 930064. */
     @Test
-    @ExpectedToFail(value = "one late greeting passes for a queue", withExceptions = AssertionError.class)
     void aBoxThatThawsAfterFiveSecondsIsNoJam() {
         nowUs += 5_000_000;
         greet(5_000_000, false);
@@ -81,13 +80,26 @@ class JamTest {
     }
 
     @Test
+    void oneBoxThatIsAlwaysLateIsNoJamButASecondIs() {
+        for (int trip = 0; trip < 5; trip++) {
+            nowUs += 2_000_000;
+            jam.onGreeted(-1, 1_500_000, false, nowUs);
+            jam.onSilent(false, nowUs);
+        }
+        assertThat(jam.isOn(nowUs)).isFalse();
+        assertThat(jam.graceUs(nowUs)).isZero();
+        greet(1_500_000, false);
+        assertThat(jam.isOn(nowUs)).isTrue();
+    }
+
+    @Test
     void aCrowdThatMetTheSameLongJamReturnsEvenly() {
         int early = 0;
         for (int home = 0; home < 200; home++) {
             Jam own = new Jam(random, new Strain(random));
-            own.onGreeted(8_000, false, 1_000_000);
+            own.onGreeted(++boxes, 8_000, false, 1_000_000);
             for (int second = 10; second <= 30; second++) {
-                own.onGreeted(4_000_000, false, second * 1_000_000L);
+                own.onGreeted(++boxes, 4_000_000, false, second * 1_000_000L);
             }
             early += own.isOn(44_000_000) ? 0 : 1;
         }
@@ -96,6 +108,6 @@ class JamTest {
 
     private void greet(long tookUs, boolean homeIsBusy) {
         nowUs += 2_000_000;
-        jam.onGreeted(tookUs, homeIsBusy, nowUs);
+        jam.onGreeted(++boxes, tookUs, homeIsBusy, nowUs);
     }
 }
