@@ -22,8 +22,8 @@ A 32nd of `region-eighth.toml` with 700 titles, and all its storms. A tenth of t
 
 I expected the full queue to do the most harm. It does the least to others: a box that drops packets soon looks gone, and everything handles that. The harm comes from one that always answers in the end.
 
-1. **One late box passed for a shared queue.** A single trip of over a second was a [jam](backing-off.md). The first reply was rightly put down to its box, since others had overtaken it, but the replies to the second and third greetings had left alone. That began 7,851 jams, against none.
-2. **A late box never left its pools.** Any answer connected it again. The next bid was given up after 0.2 s, which doubted it, and two such doubted every box of the home. Its trips also raised the home's idea of a round trip sixfold.
+1. **One late box passed for a shared queue.** A single trip of over a second was a [jam](backing-off.md). The first reply was rightly put down to its box, since others had overtaken it, but the replies to the second and third greetings had left alone. Greetings began 7,851 jams in all homes, against none.
+2. **A late box never left its pools.** Any answer connected it again. The next bid was given up after 0.2 s, which doubted it, and two such doubted every box of the home. By arithmetic, one such trip also raised the home's idea of a round trip sixfold.
 3. **Any beat ended a shard's doubt,** so a complaint took a late box out for one round trip. It stayed a relay, and a parent.
 
 ## What each change gains
@@ -55,6 +55,7 @@ Every verdict is relative. A shard whose own link is late rests nobody, since it
 | `homes-evening`, `homes-outage`, `village`, `town-final`, `town-blackout` | | The same to the last digit | |
 | `homes-match` | 0 / 580 | 0 / 639 | 391, 390 |
 | `homes-bedtime` | 0 / 7,512 | 0 / 7,445 | 636, 699 |
+| The same, seeds 6 and 7 | 0 / 5,166; 0 / 6,524 | 0 / 5,717; 0 / 6,695 | 439, 445; 447, 342 |
 | `rural` | 0 / 6,904 | 0 / 6,980 | 2,507, 2,490 |
 | A 24th of `rough-storm`, with its jitter and frozen boxes | 12 / 11,450 | 11 / 11,446 | 1,035, 1,044 |
 | The same, seed 6 | 117 / 11,871 | 68 / 11,565 | 1,012, 1,002 |

@@ -15,6 +15,12 @@ Before the second round, with [the mass start](mass-start.md) mended and bids at
 6. What do homes that wake on their lane's steps save? Alternate machines of that run get either build, which one noisy machine cannot tell apart.
 7. If the eighth holds: does the whole now carry its start and its live crowd, with the same faults?
 
+Before the third round, with [late boxes](late-boxes.md) kept from healthy homes and packets bundled by machine:
+
+8. Does 45% of the region, the most that the budget allows, keep its marks and promises through the same faults? Or does size hide something that neither an eighth nor the simulator shows?
+9. Is the queue in the test network? Each machine times ten echoes a second with the others. If some machines are late again, do the rest stay healthy?
+10. What does bundling save among a hundred machines, which three hosts on one cannot show?
+
 ## The second round, with server faults
 
 `region-eighth.toml` and `region-whole.toml` add three faults to the storms: the leading ledger replica is killed at 80 s and returns with an empty disk, a scheduler likewise at 115 s, and one of two origins is frozen for three quarters of the time from 140 to 180 s.
