@@ -53,3 +53,8 @@ chances to fail. It is now earned by the lease.
 With 150 ms between homes, 2% loss and a fifth of all pairs unreachable, about 100 in 100,000 are refused: each silent
 connect costs half a second, and patience makes the fourth one dearer. The first version, with a fixed short timeout,
 refused 28 there. We kept the patience, because the failure that it prevents is far worse.
+
+## A chunk that two origins sent
+
+The [independent check of 0.7.0](checks-of-0.7.0.md) found 4 fetches in 6,507 with more bytes from the origin than they had in all: a hedge had had two origins send the same chunks. The home then reported a negative count from peers,
+and its scheduler refused the whole report, again and again. In that run 31 of 590 MB that were played went uncounted. A chunk now counts once, and never more than the segment.

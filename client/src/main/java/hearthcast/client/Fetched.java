@@ -13,6 +13,12 @@ public record Fetched(long segment, byte[] content, From from, int centralBytes)
         this(segment, content, from, from == From.CENTRAL ? content.length : 0);
     }
 
+    /** The core's count can be a little high, since it takes the chunks of ranges that overlapped to be of one size. */
+    static Fetched counted(long segment, byte[] content, int centralBytes) {
+        From from = centralBytes == 0 ? From.PEER : centralBytes < content.length ? From.MIXED : From.CENTRAL;
+        return new Fetched(segment, content, from, Math.min(centralBytes, content.length));
+    }
+
     /** Where the bytes came from. */
     public enum From {
         PEER,

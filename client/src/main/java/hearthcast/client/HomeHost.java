@@ -528,10 +528,7 @@ public final class HomeHost implements SegmentFetcher, AutoCloseable {
             if (!atCore.remove(this)) {
                 return;
             }
-            Fetched.From from = centralBytes == 0
-                    ? Fetched.From.PEER
-                    : centralBytes < content.content().length ? Fetched.From.MIXED : Fetched.From.CENTRAL;
-            pending.complete(new Fetched(played, content.content(), from, centralBytes));
+            pending.complete(Fetched.counted(played, content.content(), centralBytes));
         }
 
         @Override

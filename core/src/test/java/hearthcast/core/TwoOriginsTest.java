@@ -49,6 +49,31 @@ class TwoOriginsTest {
     }
 
     @Test
+    void aChunkThatBothHaveSentCountsOnceAsCentral() {
+        origins(100_000_000);
+        stage.transport.mirrors.add(SECOND_ORIGIN);
+        List<Scripted> transfers = stage.transport.transfers;
+        stage.transport.script = transfer -> {
+            if (transfer.address == transfers.getFirst().address) {
+                transfer.flow(Stage.SEGMENT_BYTES / 20);
+            }
+        };
+        Ending ending = Ending.request(homes.getFirst());
+        stage.runUntil(() -> transfers.stream().filter(Scripted::isOpen).count() > 1, 3_500);
+        Scripted slow = transfers.getFirst();
+        Scripted rival = transfers.getLast();
+        assertThat(rival.first).isLessThan(slow.end);
+
+        rival.chunks = rival.end - rival.first - 1;
+        stage.transport.script = Scripted::flow;
+        slow.complete();
+        stage.runMs(2_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
+        assertThat(ending.centralBytes).isEqualTo(Stage.SEGMENT_BYTES);
+    }
+
+    @Test
     void anOriginThatStandsBackCostsNoRequest() {
         origins(100_000_000);
         stage.transport.mirrors.add(SECOND_ORIGIN);
