@@ -101,6 +101,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Where a publisher cannot tell, it refuses](cannot-tell-in-publishing.md)
 - [A live event's past: pages, and two starts](pages.md)
 - [A past that is only away](prologue.md)
+- [Getting lost segments back from boxes](recall.md)
 - [Sealing an event's past](sealed-past.md)
 - [Hours and a budget for filling](filling.md)
 - [The publisher's packages](publisher-packages.md)

@@ -30,3 +30,8 @@ What limits cost in refusals at the next peak has not been simulated.
 - A shard can be one title's part of a shelf ahead of its budget, and a fill that has begun outlasts the hours.
 - A shard with nothing to seed does not lend its part. Failed fills stay charged.
 - What is not filled by the peak is fetched then, by viewers' copies. That is why there is no limit by default.
+
+## A budget that is raised
+
+A tester saw nothing ordered 20 s after 0 was raised to 1 Mbps. That did not repeat on real processes: the first fill had been sent when `set` returned, and seven more followed within 40 s.
+By reading, it takes 30 s where a shelf's first shard has no box, since the second waits that long, as above. A budget or cap that would be rounded to 0 is now refused.

@@ -30,3 +30,41 @@ Each idea below went to the bug's owner, and the verdicts say what came of it.
 | The only copy is gone or out of reach | K2, K16, K117 |
 | It would take a second writer | K69 (a standby), K142 |
 | Nothing can bind that program, host or protocol | K78 (an earlier release), K80, K85, K86, K87, K90, K125, K133, K134, K135, K136 |
+
+## Four that were left to narrow
+
+Their last narrowing and these arguments are by one model. No second reader has seen them.
+
+### Segments that only lost disks had
+
+**Narrowed:** [the publisher now asks boxes](recall.md). **Left:** a segment that no origin, encoder or box gives while its publisher runs. Bytes cannot be made from a checksum, and another encoder's are not the same.
+It stays listed, since a disk that is lost and one that is late look alike for any length of time.
+**Guaranteed:** it is refused, no other bytes take its place, the rest ends in time, and the publisher and the origins' health say what is missing (`LostPastTest.boxesThatHangOrHaveOtherBytesCostNothingMore`).
+
+### A message that passes for ciphertext
+
+**Left:** an answer with status 200, of no known format, that looks random and has a size that a segment of its duration can have. For any such bytes there is a key under which a sound source sends just those, so a rule that refuses them refuses some sound source.
+It was not narrowed further. Two more rules were weighed:
+
+| Rule | Why not |
+|---|---|
+| Read each small segment twice | All sound is small, so it doubles those requests. It catches only an error that ends between two requests, and refuses a source that encrypts for each. |
+| Refuse bytes that another name has had | The first still passes. A slate or an ad that loops under one IV repeats just so, and would be lost. |
+
+**Guaranteed:** text, markup, compressed data, and sizes that fit neither the container nor the duration are refused, and silence or a lone frame is not (`MessagesTest`).
+
+### A live file that grows late
+
+**Narrowed:** `liveOrder` lists the late rest after its file, so an application that comes later gets the file whole. A standby now stays as far behind as its predecessor had learnt to; each takeover used to lose up to three more ends.
+A plain start still begins at the edge, or a channel whose packager has been mended would be late for good.
+**Left:** an application that has passed the file when it grows. Until then the file equals a finished one, and any wait can be outlasted.
+The list also goes by the index's head. So it lacks a late rest that has been paged, or that a gap or an earlier rest with a number of its own follows. Those are not impossible: the index could mark late rests, which was not built.
+**Guaranteed:** gateways serve it whole from then on, a rest never lands among later segments, and the publisher names the file (`StandbyTest`, from `aFileThatGrowsAfterTheNextWasTaken...` on).
+
+### An origin that no backup lists
+
+**Left:** it was added after the backup, is not in `cluster.toml`, most witnesses have lost their disks, and it cannot reach control. Control then sees just what it would if that origin had never been.
+It could hold every share back after each such restore, but no wait is long enough, so only the operator's word would end that; and the operator can give the same word by listing the origin.
+The origin could stop when it cannot reach control, but it sees just what it would if control were down, which must stop no viewer. [Leases](leases-on-the-cap.md) already stop it within 8 s unless half of the origins that it knows, or most of its witnesses, are with it, as one of two always is.
+It was not narrowed further.
+**Guaranteed:** no share is given out while it calls control, or while a scheduler that might give passes for it is silent (`RestoreWitnessesTest`). Otherwise it sends only until its homes' passes end, unless an unlisted scheduler is cut off with it.

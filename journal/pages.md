@@ -134,7 +134,7 @@ Two origins, a late start 200 s in, and then a leap after both origins and the p
 - After a second change of start, those who joined between the two lose the past too. They get it by loading again.
 - A script that reloads a bare media playlist through a leap counts as watching, so it gets the past only at the end or after 40 s away.
 - If another encoder takes over while a late start's past is being read, the rest is left out. It was never on air.
-- What an encoder no longer lists, and only lost disks had, stays lost.
+- What an encoder no longer lists, and only lost disks had, stays lost unless [a box has it](recall.md).
 - A lone origin whose calendar is set between an index and its successor misleads that. In DASH, two encoders' `availabilityStartTime` decide the seam.
 - HLS encoders are taken to be equally far from the event. One that had fallen behind before it died, or whose playlist a cache held back, costs the difference. So does a rung that was read more slowly than the others.
 - A rerun mends nothing of a recording that two encoders made.

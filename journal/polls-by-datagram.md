@@ -64,3 +64,11 @@ Two homes, one run each.
 | If two tries of 150 ms, or of twice the last round trip, go unanswered | The way loses datagrams, the scheduler is of 0.6.0, or its share has no room at once |
 | After that, until a routine poll has passed at full size both ways | A way may lose only large ones. That is tried after a minute at most, and then ever more rarely, down to once an hour. |
 | After HTTP has failed, until it works | So that it leaves a scheduler from which it can get nothing long |
+
+## Since then
+
+- **A home whose poll fails says so by datagram,** once it blames that scheduler. That call has only words. As a report, its number would have made an unanswered one pass for a repeat.
+  With every TCP port shut and no box lending, `status` named both schedulers after about 63 and 88 s, and passed for 150 s before.
+- **Two schedulers of one shard, on one host's consecutive ports,** give the same ring as one of two. A home then polled one through the other. A count in the directory would change a hash that schedulers of 0.6.0 make again.
+  But only a scheduler's first port serves the directory, so each has one shard just if the ring's highest port is a URL's. The choice of shards still goes by the ring alone, as 0.6.0's must.
+- **Names** are looked up where nothing else tells whose a URL is.

@@ -83,3 +83,5 @@ The switch between five such rules is in "Let viewers carry notices to boxes thr
 | If either home runs 0.6.0 or talks to it by IPv6, both share a router, or the box has no porter | |
 | When a holder has had no punch for about four round trips, and hands its tip back | |
 | For 15 grants in 16, while over a third of the tips come back | |
+
+**One tip, many returns.** Each copy cost the credit 3, so a viewer that handed one back 48 times stopped a quiet shard's tips. Now only a grant's first return is charged; each still gets its notice.

@@ -185,7 +185,7 @@ Raft's leader makes every call, so a firewall rule on its inbound ports left it 
 | **Followers call it every 2 s, and complain in their answers to beats** | Chosen. It stands aside only if both do, and each can call the other. |
 
 Promise 4 does not rest on any of this: a leader may step down at any time, and no vote or acknowledgement has changed. The call is a handshake on the Raft port and a connection to the admin port, so it needs no disk.
-A ledger leader whose UDP port alone is shut is not noticed this way.
+A ledger leader whose UDP port alone is shut is not noticed this way. It keeps its place: its followers relay, and [boxes name it](what-homes-see.md#one-hidden-replica).
 
 ## Details, as of 0.7.0
 

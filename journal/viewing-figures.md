@@ -114,3 +114,8 @@ The same run gave each query of the Grafana board to a real Prometheus. All were
 ## "Rejoining"
 
 For three minutes after uploads were switched on, the header said that boxes were rejoining, also when all were dead, and `status` passed. Now it says only what it knows, that none has come back yet, and after 30 s that there are none.
+
+## A small ISP
+
+The alarm [above](#before-the-buffers-run-dry) took 63 s, since Chernoff's bound takes each network's trouble to be all or nothing. A cohort now also raises one if every one of its networks is in trouble, and that is too unlikely by the share of the others that are.
+Its bar is twice as high, which takes about six networks in a fleet of 14M, and three of nine if at most one other is in trouble. `RankingTest` shows it at 12% of trouble, which that trial had passed after 20 s. The trial was not run again.

@@ -15,12 +15,9 @@ The [README](../README.md#what-cannot-be-fixed) gives each of these one short li
 - Three ledger replicas with folders as `init` made them found a new group, if no directory in their reach says that theirs has given credit. Control notes that within seconds.
 - A dishonest home can hold 30 upload slots through each shard, where an honest one takes 12: a shard sees grants, and an honest home needs that many.
 - A lying home can raise a false alarm about a server that no other network speaks for. Homes of 0.6.0 say nothing.
-
-These can be narrowed further, but not closed:
-
 - Without the key, a source's error message that is no text passes for an encrypted segment if [a segment could have its size](../docs/limits.md#what-a-publisher-cannot-tell).
-- Segments that only lost disks had, and that the encoder no longer lists, stay listed, and fail. Boxes and a spare encoder are not asked for them.
-- The viewer library misses the end of a live file that looks finished and grows after the next is published. Gateways serve it whole from then on, and later files wait for up to three more.
+- Segments that only lost disks had stay listed, and are refused, unless the encoder or [a box](recall.md) gives them while their publisher runs.
+- An application misses what a live file gains after it has passed that file, and `liveOrder` [can lack](impossible.md#a-live-file-that-grows-late) a late rest. Gateways serve the file whole from then on, and later files wait for up to three more.
 - An origin that neither control's backup nor `cluster.toml` lists can pass the cap after a restore, if most other servers have lost their disks too and it cannot reach control. That ends with its homes' passes, unless an unlisted scheduler is cut off with it.
 
 ## Known issues
@@ -37,7 +34,7 @@ These can be narrowed further, but not closed:
 - Live players stall for more than a segment in a sudden shortage, if their ladder cannot be mixed or is in byte ranges, though its lowest rung fits twice over.
 - So do low-latency players, for 5 to 8 s, since a segment has to be finished on the rung that it began on.
 - VLC and ffmpeg stop at the end of a live MPD's period, if a new publisher had to leap.
-- The library's `liveOrder` omits what an edition's last file gained after it was listed, and a lost segment that was sent again on the asset track, as when its own publisher has moved to a new edition. Gateways play both.
+- The library's `liveOrder` omits a lost segment that was sent again on the asset track, as when its own publisher has moved to a new edition. Gateways play it.
 - A request for a byte range over many segments ends in a dropped connection, if supply fails on the way for over 45 s.
 - A gateway leaves a request unanswered for over 7 s, if its box gets only about one percent of a core.
 - hls.js loses a few seconds on its return from the fallback, if it changed rung there and the encoder forgets discontinuities, as ffmpeg does with `append_list`.

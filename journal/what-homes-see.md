@@ -114,13 +114,24 @@ With one origin of three shut, the other two sent 51 Mbps, against 48 before.
 
 Nothing was found of a cluster with no homes, of a healthy one, while the homes' own lines were dead for 12 or 45 s, or in a rolling restart of all eleven servers.
 
+## One hidden replica
+
+With the UDP port of the ledger's leader shut to homes, its followers relayed and boxes were paid, but `status` passed for 150 s. Boxes spoke only of the group.
+Now they also speak of each replica that they call, and blame one only while the group pays them. On real processes it was named after 88 and 89 s, and nothing was in 150 s without the fault.
+
+| Option | Why not |
+|---|---|
+| A follower that relays is unhealthy | It names the wrong server, and one repeated batch makes it relay |
+| The leader stands aside | One liar could then force elections, and relaying already pays everyone |
+| Boxes also try idle followers | New traffic under the cap, from every box, for a fault that is named as soon as it harms anyone |
+
 ## What it cannot tell
 
 - A liar who blames an idle server that no other network needs looks just like the one box of a hidden ledger. It gets an alarm, and an idle origin's share goes to busy ones.
 - A liar who really fetches four times what an origin sends, from another, can still make it look idle, if no other network speaks for it, as when its homes are of 0.6.0. It then looks just like the only homes of a slow origin.
   Also demanding that the origin use little of its own share adds nothing: with even shares, a quarter of another's bytes is at most a quarter of its own share. So the share goes where it can be used, and the harm is the alarm.
 - Within one network there is only the majority of those that came first. A fault that hits a few homes of a single address is not named.
-- One hidden ledger replica of three, or one of control, harms nobody and is not named. Nor is a failure to renew keys.
+- A hidden ledger replica that no box calls, or one of control, harms nobody and is not named. Nor is a failure to renew keys.
 
 ## Details, as of 0.7.0
 

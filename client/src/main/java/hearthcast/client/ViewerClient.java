@@ -148,8 +148,8 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         for (long key :
                 LiveOrder.of(TitleIndex.fromBytes(index.content()), newest.id(), track, List.copyOf(given.keySet()))) {
             int id = Objects.requireNonNull(given.get(SegmentKey.title(key)));
-            order.add(SegmentKey.of(id, track, SegmentKey.sequence(key)));
-            edges.put(id, order.getLast());
+            order.add(SegmentKey.of(id, SegmentKey.track(key), SegmentKey.sequence(key)));
+            edges.put(SegmentKey.rendition(order.getLast()), order.getLast());
         }
         edges.values().forEach(this::onPublished);
         return Collections.unmodifiableList(order);

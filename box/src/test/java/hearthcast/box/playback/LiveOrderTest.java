@@ -115,7 +115,6 @@ class LiveOrderTest extends EventStage {
     }
 
     @Test
-    @ExpectedToFail(value = "no index says which edition has the rest", withExceptions = AssertionError.class)
     void soDoesWhatAnEditionsLastFileGained() throws Exception {
         airAFileThatGrows();
         running.clear();
@@ -123,6 +122,15 @@ class LiveOrderTest extends EventStage {
         airTheNext();
 
         assertThat(played()).containsExactly("video 0", "+", "video 1");
+    }
+
+    @Test
+    void andWhatTheVeryLastGained() throws Exception {
+        airAFileThatGrows();
+        list(1, "#EXT-X-ENDLIST\n");
+        passUntilEnded(running.getFirst());
+
+        assertThat(played()).containsExactly("video 0", "+");
     }
 
     @Test

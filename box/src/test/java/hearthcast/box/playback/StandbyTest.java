@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.BadInput;
 import hearthcast.client.admin.Unauthorized;
+import hearthcast.client.index.LiveOrder;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -425,6 +427,25 @@ class StandbyTest extends ChannelStage {
 
         assertThat(track(2).values()).startsWith("a 900 0", "a 900 1", "a 900 2", "a 900 3", "a 900 4", "a 900 5");
         assertThat(cluster.text("tv/900-1.m4s")).isEqualTo("a 900 1+");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"top.m3u8, false", "top.m3u8, true", "top.mpd, false"})
+    void butTheLibraryListsItAfterItsFileAndOnlyOnce(String manifest, boolean growsSoonToo) throws Exception {
+        start(encoder, manifest, false);
+        encodeFrom(0, 2);
+        if (growsSoonToo) {
+            grow("900-1.m4s");
+            pass(SEGMENT_MS);
+        }
+        encodeFrom(2, growsSoonToo ? 4 : 3);
+        grow("900-1.m4s");
+        encodeFrom(growsSoonToo ? 4 : 3, 8);
+
+        assertThat(LiveOrder.of(index(), 0, 2, List.of(0)).stream()
+                        .map(key -> new String(cluster.stored.get(key), UTF_8))
+                        .collect(Collectors.joining()))
+                .startsWith("a 900 0a 900 1+" + (growsSoonToo ? "+" : "") + "a 900 2a 900 3");
     }
 
     private void grow(String file) throws IOException {

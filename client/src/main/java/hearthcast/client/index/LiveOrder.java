@@ -39,7 +39,7 @@ public final class LiveOrder {
             }
         }
         order.addAll(numbered.values());
-        return hasGrownFiles(index) ? withRests(order) : List.copyOf(order);
+        return hasGrownFiles(index) ? withLateRests(withRests(order), index, listedBy) : List.copyOf(order);
     }
 
     /** An edition may also fill holes behind the edge. One that began out of sight of the earlier ones has numbers of its own. */
@@ -52,6 +52,31 @@ public final class LiveOrder {
         return index.files().values().stream()
                 .flatMap(List::stream)
                 .anyMatch(piece -> piece.track() == TrackLayout.ASSET_TRACK && piece.offset() > 0);
+    }
+
+    /** All that a file gained is on the asset track too. That copy is listed unless a number of its own follows, or it leads the next file. */
+    private static List<Long> withLateRests(List<Long> listed, TitleIndex index, int listedBy) {
+        Map<Long, List<Piece>> files = new HashMap<>();
+        index.files().values().stream()
+                .filter(file -> !file.isEmpty()
+                        && file.getFirst().offset() <= 0
+                        && file.stream().skip(1).allMatch(piece -> piece.track() == TrackLayout.ASSET_TRACK))
+                .forEach(file -> files.put(file.getFirst().key(listedBy), file));
+        List<Long> order = new ArrayList<>();
+        for (int at = 0; at < listed.size(); at++) {
+            order.add(listed.get(at));
+            boolean isLast = at + 1 == listed.size();
+            List<Piece> file = files.get(listed.get(at));
+            List<Piece> next = isLast ? null : files.get(listed.get(at + 1));
+            if (file != null && (next != null || (isLast && index.hasEnded()))) {
+                long onTrackBytes = file.getFirst().end()
+                        - (next == null ? 0 : next.getFirst().offset());
+                file.stream()
+                        .filter(piece -> piece.offset() >= onTrackBytes)
+                        .forEach(piece -> order.add(piece.key(listedBy)));
+            }
+        }
+        return List.copyOf(order);
     }
 
     /** What a file gained may have the number after it, which no index lists. */

@@ -1,0 +1,37 @@
+# Getting lost segments back from boxes
+
+## Problem
+
+A live segment that only lost disks had, and that the encoder had deleted, stayed listed and was refused. Boxes may still have it: whoever [starts over](start-over.md) has its run copied, and they keep that for half an hour after its last use.
+So the recording played for a while from boxes, and then lost those segments for good.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Boxes upload to origins | A new message, and a way in for 14M untrusted hosts. Boxes of 0.6.0 would not. |
+| Origins fetch from boxes | It would work after the publisher has gone too. But lost disks usually mean a new edition on other keepers, and only a publisher can give a segment a place there. |
+| A spare encoder's same moments | They are other bytes, and in HLS only an estimate says which moments they are. A wrong guess would be signed as the event. A spare that makes the same bytes already mends them, by their checksums, once it has taken over. |
+| Mark them as gaps | Nobody can know that no disk and no box will return. A gap drops the only reference to the bytes, and players would skip what boxes still give. |
+| **The publisher fetches them as a viewer** | Chosen. Shards, boxes, signatures and pay needed no rule, and neither did formats. |
+
+## How it goes
+
+[The audit](pages.md#a-standing-audit) finds what is missing, and asks the encoder first. `Recall` asks for the rest, three at a time, in the order of play. `BoxCopies` enrols a viewer in a region when it first has to ask there, and tries each region in turn.
+A content must bear the publisher's signature for its key, and match the index's checksum. It then goes back as one from the encoder would.
+
+A busy box looks like none, so a segment is asked for after three audits. Only a segment that comes back counts as headway, so boxes that have nothing hold the end up no longer than a silent encoder does.
+
+## Checks
+
+Seven cases in `LostPastTest` failed without it. In `lost_disks_take_what_boxes_have`, on real processes, three boxes held an event's first 16 segments, the encoder deleted those, and both origins were emptied.
+Before, the origins were still unhealthy after 120 s. Now the recording had all 125 moments with every box killed. That is one run each, in one region.
+
+## What is left
+
+- It needs a publisher that still runs, and control, to enrol. A cluster that takes only device tokens refuses that viewer, and the publisher says so.
+- A miss takes up to 6 s for each region, so a long past that no box has is searched slowly, and the end does not wait for that.
+- Keys never go through peers.
+- The viewer's refusals count as any home's.
