@@ -44,6 +44,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -350,8 +351,8 @@ public final class MemoryCluster
     }
 
     @Override
-    public CompletableFuture<byte[]> recall(long key, long newest) {
-        return boxes.apply(key);
+    public CompletableFuture<Optional<byte[]>> recall(long key, long newest) {
+        return boxes.apply(key).thenApply(Optional::ofNullable);
     }
 
     @Override

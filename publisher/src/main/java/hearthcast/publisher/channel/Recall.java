@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link Mending} that asks boxes for what neither origins nor the encoder have. A box that is busy looks like none, so
@@ -22,7 +22,7 @@ final class Recall {
 
     private final LiveTitle title;
     private final Deque<Long> unasked = new ArrayDeque<>();
-    private final Map<Long, CompletableFuture<byte @Nullable []>> asked = new HashMap<>();
+    private final Map<Long, CompletableFuture<Optional<byte[]>>> asked = new HashMap<>();
     private final Map<Long, Integer> tries = new HashMap<>();
     private Map<Integer, Long> newest = Map.of();
 
@@ -69,12 +69,12 @@ final class Recall {
         } while (asked.entrySet().removeIf(one -> isTaken(one.getKey(), one.getValue(), hasRoom)));
     }
 
-    private boolean isTaken(long key, CompletableFuture<byte @Nullable []> answer, boolean hasRoom) {
+    private boolean isTaken(long key, CompletableFuture<Optional<byte[]>> answer, boolean hasRoom) {
         if (!answer.isDone()) {
             return false;
         }
-        byte[] content = answer.join();
-        if (content != null && title.files.restore(key, content, hasRoom)) {
+        Optional<byte[]> content = answer.join();
+        if (content.isPresent() && title.files.restore(key, content.get(), hasRoom)) {
             title.hasReadOn.set(true);
         }
         return true;

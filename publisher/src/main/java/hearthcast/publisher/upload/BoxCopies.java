@@ -15,13 +15,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +48,9 @@ final class BoxCopies implements AutoCloseable {
     }
 
     /** See {@link EditionStore#recall}. */
-    CompletableFuture<byte @Nullable []> fetch(long key, long newest) {
-        return CompletableFuture.<byte @Nullable []>supplyAsync(() -> fromAnyRegion(key, newest), threads)
-                .exceptionally(_ -> null);
+    CompletableFuture<Optional<byte[]>> fetch(long key, long newest) {
+        return CompletableFuture.supplyAsync(() -> fromAnyRegion(key, newest), threads)
+                .exceptionally(_ -> Optional.empty());
     }
 
     @Override
@@ -61,7 +61,7 @@ final class BoxCopies implements AutoCloseable {
         }
     }
 
-    private byte @Nullable [] fromAnyRegion(long key, long newest) {
+    private Optional<byte[]> fromAnyRegion(long key, long newest) {
         List<String> regions = cluster.spec().regionNames();
         int first = lucky;
         for (int nth = 0; nth < regions.size(); nth++) {
@@ -71,14 +71,14 @@ final class BoxCopies implements AutoCloseable {
                 viewer.onPublished(newest);
                 byte[] content = viewer.fetch(key, DEADLINE, false, false).get().content();
                 lucky = region;
-                return content;
+                return Optional.of(content);
             } catch (ExecutionException | TimeoutException _) {
                 // The next region may have it.
             } catch (InterruptedException closing) {
                 break;
             }
         }
-        return null;
+        return Optional.empty();
     }
 
     private synchronized CompletableFuture<HomeHost> viewer(String region) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -172,7 +173,7 @@ final class ClusterStore implements EditionStore {
     }
 
     @Override
-    public CompletableFuture<byte @Nullable []> recall(long key, long newest) {
+    public CompletableFuture<Optional<byte[]>> recall(long key, long newest) {
         return boxes.fetch(key, newest);
     }
 

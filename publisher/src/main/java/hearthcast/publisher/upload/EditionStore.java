@@ -8,6 +8,7 @@ import hearthcast.transport.media.Location;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -113,11 +114,11 @@ public interface EditionStore {
     }
 
     /**
-     * A live segment's verified content as boxes give it to a viewer, or null if none does. It neither blocks nor fails.
+     * A live segment's verified content as boxes give it to a viewer, if any does. It neither blocks nor fails.
      *
      * @param newest the last key that is listed of its rendition
      */
-    CompletableFuture<byte @Nullable []> recall(long key, long newest);
+    CompletableFuture<Optional<byte[]>> recall(long key, long newest);
 
     /** Deletes a live track's segments below a sequence number. */
     void trim(int title, int track, int beforeSequence) throws IOException;
