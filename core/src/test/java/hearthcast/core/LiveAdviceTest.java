@@ -9,6 +9,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
+import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,6 +84,72 @@ class LiveAdviceTest {
         }
 
         assertThat(advice).containsOnly(LOWEST);
+    }
+
+    @Test
+    void relaysThatAreFullInASegmentsFirstSecondsCostItNoRung() {
+        Watching watching = new Watching();
+        watching.stage.transport.script = transfer -> {
+            if (transfer.ticket.holder() == Stage.id(Watching.VIEWER)) {
+                transfer.finish(Transfer.End.TURNED_AWAY);
+            } else {
+                transfer.flow();
+            }
+        };
+
+        assertThat(watching.adviceAfter(3_000)).isEqualTo(TOP);
+    }
+
+    @Test
+    void aSegmentThatIsStillComingDownTheTreesIsPromised() {
+        assertThat(new Watching().adviceAfter(0)).isEqualTo(TOP);
+    }
+
+    @Test
+    void butNotJustAfterBoxesHaveFallenSilentTogether() {
+        Watching watching = new Watching();
+        int[] silent = {3};
+        watching.stage.transport.silentTo = (_, holder) -> holder == Stage.id(Watching.VIEWER) && silent[0]-- > 0;
+        watching.adviceAfter(3_000);
+        watching.stage.runMs(1_000);
+
+        assertThat(watching.adviceAfter(0)).isEqualTo(LOWEST);
+    }
+
+    /** A viewer that has played the top rung from relays for a while, one segment behind the edge. */
+    private static final class Watching {
+        static final int VIEWER = 500;
+
+        final Stage stage = new Stage(SHARD_A);
+        private final Origin origin;
+        private final Home viewer;
+        private int sequence = 100;
+        private int advised = LOWEST;
+
+        Watching() {
+            stage.catalog = twoRungs();
+            stage.transport.script = Scripted::flow;
+            stage.shard(SHARD_A);
+            origin = stage.origin(5_000_000);
+            stage.lend(40, 4);
+            viewer = stage.viewer(VIEWER);
+            viewer.readAhead(32_000_000);
+            while (sequence < 112) {
+                adviceAfter(3_000);
+                stage.runMs(1_000);
+            }
+            assertThat(advised).isEqualTo(TOP);
+        }
+
+        /** On the next segment, this long after it is published. */
+        int adviceAfter(int ms) {
+            origin.onPublished(SegmentKey.of(0, TOP, sequence + 1));
+            origin.onPublished(SegmentKey.of(0, LOWEST, sequence + 1));
+            stage.runMs(ms + 50);
+            viewer.request(SegmentKey.of(0, advised, sequence), 4_000_000, sequence == 100, false, new Ending());
+            advised = viewer.outlook(SegmentKey.of(0, TOP, ++sequence));
+            return advised;
+        }
     }
 
     private static Catalog twoRungs() {

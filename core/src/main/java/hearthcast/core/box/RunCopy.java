@@ -28,6 +28,9 @@ final class RunCopy extends Copy {
     /** A segment that viewers need within this time is pressing. */
     private static final long PRESSING_US = 9_000_000;
 
+    /** An order says when its viewer begins to read ahead, which is about this long before it must have an upper rung. */
+    private static final long READ_AHEAD_US = 12_000_000;
+
     /** A segment with fewer holders than this is rare, and its copy claims to be due so soon. */
     private static final int FEW_HOLDERS = 4;
 
@@ -64,6 +67,7 @@ final class RunCopy extends Copy {
     private boolean pressing;
     private boolean crowded;
     private boolean thronged;
+    private boolean watched;
     private boolean whole = true;
     private boolean untold;
     private int saved;
@@ -154,7 +158,8 @@ final class RunCopy extends Copy {
 
     /** A dear copy that was ordered for a lone viewer becomes pressing once a crowd waits for it. */
     void onWatchedBy(int viewers) {
-        crowded |= viewers >= CROWD && !reel.isCheap() && store.isBare();
+        watched = viewers >= CROWD;
+        crowded |= watched && !reel.isCheap() && store.isBare();
         pressing |= crowded;
     }
 
@@ -360,6 +365,12 @@ final class RunCopy extends Copy {
             leftUs += Shelf.RUN * reel.periodUs();
         } else if (!lowest && holders == 0 && root && !unwanted) {
             rank = rank.isAbove(Rank.SOON) ? rank : Rank.SOON;
+        }
+        if (!lowest && holders == 0 && !thronged && !watched && !store.isBare()) {
+            // It serves no more viewers than a viewer's own try does, which must not wait behind it. See
+            // journal/ranking.md.
+            rank = rank.atMost(Rank.SOON);
+            leftUs += READ_AHEAD_US;
         }
         download.plan(rank, nowUs + (rare ? RARE_US : leftUs) + nth, originUs);
     }
