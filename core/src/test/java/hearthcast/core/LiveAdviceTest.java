@@ -9,6 +9,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
 import hearthcast.core.origin.Origin;
+import hearthcast.protocol.message.AskDecoder;
 import hearthcast.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,33 @@ class LiveAdviceTest {
         }
 
         assertThat(advice).containsOnly(LOWEST);
+    }
+
+    @Test
+    void aJoinerWhoseRelaysLackAnOlderSegmentSoonAsksForOthers() {
+        Stage stage = new Stage(SHARD_A);
+        stage.catalog = twoRungs();
+        stage.transport.script = Scripted::flow;
+        stage.shard(SHARD_A);
+        Origin origin = stage.origin(5_000_000);
+        stage.lend(100, 2);
+        List<Home> crowd = IntStream.range(300, 360).mapToObj(stage::viewer).toList();
+        long older = SegmentKey.of(0, TOP, 102);
+        stage.transport.originLacks = segment -> segment == older;
+        for (int sequence = 100; sequence < 105; sequence++) {
+            long segment = SegmentKey.of(0, TOP, sequence);
+            origin.onPublished(segment);
+            origin.onPublished(SegmentKey.onTrack(segment, LOWEST));
+            crowd.forEach(viewer -> Ending.request(viewer, segment));
+            stage.runMs(4_000);
+        }
+
+        stage.viewer(400).request(older, 4_000_000, true, true, new Ending());
+        stage.runMs(800);
+
+        assertThat(stage.sent(AskDecoder.TEMPLATE_ID))
+                .filteredOn(ask -> ask.from() == Stage.address(400))
+                .hasSize(2);
     }
 
     @Test
