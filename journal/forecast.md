@@ -107,3 +107,44 @@ These include the [origins' new ranking](ranking.md). `double-storm` was not tra
 - **Thin lines** cause 44% of all downgrades in random worlds. Mixing the top rung with the lowest would improve the count and make the picture flicker, so that was not tried.
 
 The gateway's automatic stream was already a third kind of player ([late-choice.md](late-choice.md)), and `hls` is unchanged.
+
+## Live tries
+
+In `crowd-close`, long after its outage, about one promise in twenty-five was lowered for its try's pace. Most such tries had been under way for a second or so, while the first relays fed their children, and the promise had eight.
+In a denser crowd the opposite refused: just after boxes had gone, a segment that no relay had yet was promised because they had the one before, and one stripe never came.
+
+**Close** is `crowd-close` with 500 viewers on 1,400 boxes, for 100 s. **Dense** has 400 on 450, and a cap of 40 Mbps. Its refusals swing from 0 to 2,000 between seeds.
+
+| Refused / downgraded | Close, seeds 1 and 2 | Dense, six seeds | Its switches a minute |
+|---|--:|--:|--:|
+| Before | 0 / 13,876 | 266 / 35,875 | 4.3 |
+| A try's pace counts only after an eighth of the promise's time | 5 / 12,648 | | |
+| A quarter | 0 / 11,021 | | |
+| Half | 0 / 11,290 | | |
+| Only once the segment is half that time old | 0 / 12,300 | | |
+| Half, unless boxes have lately gone | | 325 / 34,505 | 3.6 |
+| **That, and for three segments after such a loss only what relays have is promised** | 0 / 12,954 | 136 / 34,164 | 3.6 |
+| That, and likewise once a tenth of its relays are silent | 0 / 13,384 | 168 / 35,609 | 3.9 |
+
+Median starts stayed within 10 ms. The caution costs Close most of the gain, and was kept since refusals come first. With half alone, `homes-match` gave 706 for 678. No unseen seed of Dense was run.
+
+**`crowd-close`'s roofline.** Of 15,805 on seed 1, about 5,200 are joiners' first two segments, since a shard without viewers of films knows no lines. Starting those on the top rung would make the median start several times as long, so it was not tried.
+About 5,500 fall in the outage and the 5 s after it. Those two alone are over the mark of 10,000. Refusals in Dense are left where the promise was made before the home had met a dead relay.
+
+**`homes-match`'s slower median start** is the other side of that trade. When it was 322 ms, two joiners in five started on the lowest rung, which is a ninth of the bytes. Now under one in ten does. That is from counting, and was not bisected.
+
+## More tries at `homes-outage`
+
+On its worst seed, 30% of downgrades are starts. The rest fall from 2 s before the boxes return to 11 s after, since they lend only after 4.2 s. **Deep** loses 93% of its boxes for 50 s.
+
+| | Downgraded, four seeds | Median start, ms | Deep, refused / downgraded |
+|---|--:|--:|--:|
+| Before | 457 | 704 | 1.3 / 25,841 |
+| A home rides out the loss until it has lost two tries, not one | 439 | 704 | 1.3 / 25,770 |
+| A try is kept if two boxes have just been named that have no other viewer | 393 | 711 | 3.9 / 26,520 |
+| A start goes by an origin's word of its room, if that is newer than the loss | 301 | 766 | |
+| Only its second segment does | | | 0 / 26,181 |
+| The first three | 200 | 756 | 10 / 26,527, on two seeds and without the first |
+| The first two, and the fourth | 295 | 722 | |
+
+**None was kept.** The mark of 250 can be had, but with slower starts, and with refusals in a deeper outage. Seeds of the scenario itself range from 198 to 737, so three of them cannot tell 504 from a rival's 473.

@@ -21,3 +21,14 @@ Knocks and their answers were three quarters of the shards' datagrams. A shard t
 
 Rests spare a shard that is keeping up, but only divide a load that grows with the homes. The slower turns bound it, and act only once the shard is behind. They go by the origin's own word, so homes cannot lie it into them.
 The rests also bring back what [turns gave up](turns.md#what-turns-gave-up): under 0.25 bids a request from a live crowd at a silent origin, and at most 3 a second at a full one.
+
+It gained nothing in `homes-outage` to keep a mere try from knocking while shards are behind: 467 downgraded for 457, on four seeds.
+
+## With every shard dead
+
+A home in a large fleet may then wait longer than a request for a standing turn. **No rule at the home can mend that and keep the bound.** Take two fleets whose shards have all died. In one, ten homes have lost their boxes, and in the other all have.
+A home that has lost its boxes sees the same in both, until something answers it. So whatever it sends to the origin within a request in the first fleet, every home sends in the second, which is the flood that turns prevent.
+One free turn for each home would pass both tests in `FloodedOriginTest`, but only because their crowds are small, so it was not built.
+It takes a third party that grows with the fleet. Other regions' shards already are one: a home whose own are dead gets its pass and its turns from them. So this needs the death of every scheduler in its reach.
+
+A film's viewer with no box still dials a silent origin five times a request, while turns are to spare. To dial once, it would have to rest for a whole request, and so be refused for up to that long after the origin is back. That was not tried.

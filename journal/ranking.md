@@ -131,3 +131,31 @@ An origin takes the rank for how soon the bytes are needed, and judges by the co
 | What nobody has asked for | Reading far ahead, seeding, and any copy while uploads are off. In a cold fleet a first copy counts as a crowd's. |
 
 Where a title has no small rung, each region has a first copy of its own. A copy that has not spread counts as a first copy again, within a tenth of the origin's bytes.
+
+## A new title's viewer waited behind its own copies
+
+Adding up `homes-evening`'s bids by rank showed that copies of the top rung took 27 of the origin's 50 Mbps on the worst seed, while two in three of the viewers' own tries were turned away.
+An order says when its viewer begins to read ahead. A copy took that for the deadline, and so ranked as needed twenty seconds early. The viewer's try ranked below it up to its promise, and went to the origin only three seconds before that.
+The simulator's titles have no sound, so sound on the picture's grants had no part in this.
+
+| Downgraded; nothing was refused | Seeds 1, 4, 5 and 6 | Mean |
+|---|---|--:|
+| Before | 114, 65, 375, 98 | 163 |
+| Alone: at an origin, a try that no box has and that is promised next ranks as a pressing copy | 25, 49, 261, 82 | 104 |
+| Alone: in a warm fleet, an upper rung's copy for under three viewers ranks no higher than a try | 41, 65, 277, 49 | 108 |
+| Alone: that, and it claims to be due 12 s later | 16, 8, 188, 8 | 55 |
+| The first and the third | 16, 24, 122, 25 | 47 |
+| **Those, and such a try goes to the origin 5.5 s before its promise** | 16, 8, 106, 16 | 36 |
+
+On seeds 11 to 13, which were not tuned on, it went from 269, 0 and 73 to 65, 0 and 8. The median start was 714 and 730 ms, and switches fell from 0.014 to 0.004 a minute. `opening-night` went from 94 to 67, which is within its noise.
+Twenty-nine worlds with new titles, empty caches or a channel refused the same, and downgraded 18,735 for 18,696, with [the rules for live tries](forecast.md#live-tries) too.
+One of them, where three homes in ten cannot be reached, went from 10,600 to 11,279 over eight seeds. One seed makes all of that.
+
+**Roofline.** The floor is still 0. On the worst seed, at least seven viewers of new titles want 28 of the 50 Mbps, and the origin's queue holds about one top segment, so bids that come together are turned away though it has room on average.
+A rival makes no copies, and leaves those viewers the whole cap. A longer queue for tries was not tried.
+
+## A joiner's relays were all new
+
+All of `town-final`'s downgrades that were traced were a joiner's first segments, 12 s behind the edge. Its three relays of one stripe had just been enlisted, and it waited 3.6 s for them, since a live segment that no relay has was no reason to look for more.
+It now asks again after 0.2 s. In the first 68 s of six seeds, downgrades went from 63, 21, 3, 7, 0 and 0 to 24, 7, 0, 3, 0 and 0, and the slowest hundredth of starts from 2,463 to 1,706 ms. The median stayed at 525.
+Whole runs of four seeds had given 30, 10, 0 and 0 before, so the rise from 2 to 13 between two builds is no more than seeds differ. It was not bisected.
