@@ -2,6 +2,9 @@
 import hashlib
 import re
 import subprocess
+import threading
+import time
+from http.client import HTTPException
 
 from cluster import LOOPBACK
 from viewers import PATIENCE_S
@@ -14,18 +17,20 @@ def live_content(number, size=1000):
 
 
 class Channel:
-    def __init__(self, cluster, title, size=1000):
+    def __init__(self, cluster, title, size=1000, past=0):
+        """One with a past, of so many segments, is an event: its playlist never slides."""
         self.cluster, self.title, self.folder = cluster, title, cluster.out / title
-        self.newest, self.publisher, self.size = -1, None, size
+        self.newest, self.publisher, self.size, self.event = -1, None, size, past > 0
         self.folder.mkdir()
-        for _ in range(WINDOW):
+        for _ in range(past or WINDOW):
             self.encode()
 
     def encode(self, end=False):
         number = self.newest + 1
         (self.folder / f"{number}.ts").write_bytes(live_content(number, self.size))
-        listed = range(max(0, number + 1 - WINDOW), number + 1)
+        listed = range(0 if self.event else max(0, number + 1 - WINDOW), number + 1)
         head = f"#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{SEGMENT_S}\n#EXT-X-MEDIA-SEQUENCE:{listed[0]}\n"
+        head += "#EXT-X-PLAYLIST-TYPE:EVENT\n" * self.event
         draft = self.folder / "draft"
         draft.write_text(head + "".join(f"#EXTINF:{SEGMENT_S}.0,\n{n}.ts\n" for n in listed) + "#EXT-X-ENDLIST\n" * end)
         draft.replace(self.folder / "live.m3u8")
@@ -34,10 +39,13 @@ class Channel:
     def publish(self):
         """Starts a publisher of the cluster's present version, in place of any other."""
         self.stop()
+        self.publisher = self.start_publisher()
+
+    def start_publisher(self, *options):
         cluster = self.cluster
         line = [cluster.program, "publish", self.folder / "live.m3u8", "--title", self.title, "--live", "--cluster", cluster.folder]
         with open(cluster.out / "logs" / f"{self.title}.log", "a") as log:
-            self.publisher = subprocess.Popen(line, stdout=log, stderr=log)
+            return subprocess.Popen([*line, *options], stdout=log, stderr=log)
 
     def stop(self):
         if self.publisher:
@@ -64,3 +72,38 @@ class Channel:
     def watch(self, label, homes):
         for home in homes:
             self.cluster.record.add("live", label=label, title=self.title, node=home.name, **self.look(home))
+
+
+class Follower(threading.Thread):
+    """A player that takes every segment of a channel in turn until the end, by the URL that it was first sent to."""
+
+    def __init__(self, channel, home, start):
+        super().__init__(daemon=True)
+        self.channel, self.home, self.next, self.playlist = channel, home, start, "live.m3u8"
+        self.start()
+
+    def get(self, path, number=None):
+        channel, record, body = self.channel, self.channel.cluster.record, None
+        row = {"node": self.home.name, "began": record.now(), "number": number, "text": ""}
+        if gateway := self.home.gateway:
+            try:
+                with LOOPBACK.open(f"{gateway.rstrip('/')}/{channel.title}/{path}", timeout=PATIENCE_S) as answer:
+                    body = answer.read()
+                    if number is None:
+                        self.playlist = answer.url.partition(f"/{channel.title}/")[2]
+                    elif body != live_content(number, channel.size):
+                        row["text"] = "other bytes"
+            except (OSError, HTTPException) as error:
+                row["text"] = repr(error)
+            record.add("followed", **row)
+        return body
+
+    def run(self):
+        while not self.channel.cluster.closed.is_set():
+            playlist = (self.get(self.playlist) or b"").decode()
+            uris = {int(number): uri for uri, number in re.findall(r"^((\d+)\.ts.*)$", playlist, re.MULTILINE)}
+            while self.next in uris and self.get(uris[self.next], self.next):
+                self.next += 1
+            if "#EXT-X-ENDLIST" in playlist and self.next > max(uris):
+                return
+            time.sleep(SEGMENT_S / 4)

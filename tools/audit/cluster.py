@@ -107,6 +107,8 @@ class Node:
             shutil.rmtree(self.data, ignore_errors=True)
         if disk == "old":
             shutil.copytree(self.copy, self.data)
+            if self.arguments[0] == "box":  # Or it takes the folder for a copy, and holds its receipts back.
+                subprocess.run([self.program, *map(str, self.arguments), "--moved"], capture_output=True, check=True)
 
     def restart(self, disk="kept"):
         self.kill(disk)
