@@ -156,6 +156,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Formats: changed once, with room for what comes next](formats.md)
 - [One offline migration](migration.md)
 - [Upgrades to 0.4.0](upgrades.md)
+- [The upgrade to 0.7.0, and its archives](release-0.7.0.md)
 - [One module to a package, and the old shelves](packages.md)
 - [Switches that are off by default](switches.md)
 - [The work after 0.5.0: what is back, and what stays in history](unreleased-work.md)
