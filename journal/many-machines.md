@@ -1,6 +1,6 @@
 # Three storms on 100 and on 997 machines
 
-The figures are in [the results](../docs/results.md#drills). This is what went wrong on the way, and what is still not understood.
+The figures are in [the results](earlier-figures.md#drills). This is what went wrong on the way, and what is still not understood.
 
 | Run | Refused / downgraded per 100,000 | What it showed |
 |---|---|---|

@@ -70,7 +70,7 @@ A router that queues each flow apart shares the line itself.
 
 A busy processor or Wi-Fi can blur delay by more than a short buffer holds. Once losses show that for half a second (4% of packets, or 1.2% on a line that lately lost none), each lowers a ceiling on the rate, to as little as 5% of the line,
 and the ceiling takes about 5 s to lift. A trial of five round trips at 85% of the line, after 3 s and then every 20 s, tells random loss from another upload; random loss is then excused for 30 to 120 s.
-An upload to a host 80 ms or more away loses too seldom for this, and keeps about 60%. On an overloaded machine it [can still fail](../docs/results.md#real-boxes-behind-routers).
+An upload to a host 80 ms or more away loses too seldom for this, and keeps about 60%. On an overloaded machine it [can still fail](earlier-figures.md#real-boxes-behind-routers).
 
 The queue is read from the times of arrival that a viewer reports, so a queue on the way back, as on the viewer's own uplink, costs nothing. If the round trip
 grows by more than a viewer admits, while 5% of packets are lost or the ceiling holds for a second, or its clock loses 50 ms, the box counts the whole round trip against it: for 30 s, and twice

@@ -22,7 +22,7 @@ Each of these was seen once, and not traced or repeated. [The leads](leads.md#wi
 
 Others took a full machine or a very large fleet, and [their entries](known-lists.md) say what was tried. On overloaded hosts, the library has ended
 requests up to 0.5 s late, a channel has frozen for 11 s while origins crashed in turn, homes have been refused in a mass start and for a minute after a fault,
-and an upgrade has fetched 9% of a title from origins again. Calm drills [downgrade more](../docs/results.md#drills) than their target.
+and an upgrade has fetched 9% of a title from origins again. Calm drills [downgrade more](earlier-figures.md#drills) than their target.
 
 ## Details, as of 0.6.0
 
