@@ -165,7 +165,9 @@ final class RollCall {
         } else if (call.cause == Cause.COMPLAINT) {
             unanswered = Math.max(0, unanswered + (box.doubted ? 1 : -0.5));
         }
-        if (box.doubted && (call.cause == Cause.LATENESS || (!congested && nowUs - promptUs < WITNESS_US))) {
+        // Only the latest call may begin a rest, since only that one can end it.
+        boolean isMissed = box.doubted && box.calledUs == call.atUs;
+        if (isMissed && (call.cause == Cause.LATENESS || (!congested && nowUs - promptUs < WITNESS_US))) {
             box.restsInTerm = box.term;
             box.isLate = call.cause == Cause.LATENESS;
             missed.addLast(call);
