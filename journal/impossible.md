@@ -33,17 +33,18 @@ Each idea below went to the bug's owner, and the verdicts say what came of it.
 
 ## Four that were left to narrow
 
-Their last narrowing and these arguments are by one model. No second reader has seen them.
+Their last narrowing and these arguments are by one model. A second read them, and found that the last holds. Its three corrections to the others are in, and nobody has read those.
 
 ### Segments that only lost disks had
 
 **Narrowed:** [the publisher now asks boxes](recall.md). **Left:** a segment that no origin, encoder or box gives while its publisher runs. Bytes cannot be made from a checksum, and another encoder's are not the same.
 It stays listed, since a disk that is lost and one that is late look alike for any length of time.
+That covers only a segment of which no copy is left. A box that has it after the three tries, after the publisher's end, or where only device tokens enrol is untried, and not impossible.
 **Guaranteed:** it is refused, no other bytes take its place, the rest ends in time, and the publisher and the origins' health say what is missing (`LostPastTest.boxesThatHangOrHaveOtherBytesCostNothingMore`).
 
 ### A message that passes for ciphertext
 
-**Left:** an answer with status 200, of no known format, that looks random and has a size that a segment of its duration can have. For any such bytes there is a key under which a sound source sends just those, so a rule that refuses them refuses some sound source.
+**Left:** an answer with status 200, of no known format, that looks random and has a size that a segment of its duration can have. Without the key, ciphertext cannot be told from random bytes, so a rule that refuses those refuses a sound source as often.
 It was not narrowed further. Two more rules were weighed:
 
 | Rule | Why not |
@@ -58,7 +59,7 @@ It was not narrowed further. Two more rules were weighed:
 **Narrowed:** `liveOrder` lists the late rest after its file, so an application that comes later gets the file whole. A standby now stays as far behind as its predecessor had learnt to; each takeover used to lose up to three more ends.
 A plain start still begins at the edge, or a channel whose packager has been mended would be late for good.
 **Left:** an application that has passed the file when it grows. Until then the file equals a finished one, and any wait can be outlasted.
-The list also goes by the index's head. So it lacks a late rest that has been paged, or that a gap or an earlier rest with a number of its own follows. Those are not impossible: the index could mark late rests, which was not built.
+The list also goes by the index's head. So it lacks a rest that has been paged, and a late one that a gap or an earlier rest's own number follows. That is an open bug, with its test in `LiveOrderTest`: the index could mark rests, which was not built.
 **Guaranteed:** gateways serve it whole from then on, a rest never lands among later segments, and the publisher names the file (`StandbyTest`, from `aFileThatGrowsAfterTheNextWasTaken...` on).
 
 ### An origin that no backup lists

@@ -17,7 +17,7 @@ The [README](../README.md#what-cannot-be-fixed) gives each of these one short li
 - A lying home can raise a false alarm about a server that no other network speaks for. Homes of 0.6.0 say nothing.
 - Without the key, a source's error message that is no text passes for an encrypted segment if [a segment could have its size](../docs/limits.md#what-a-publisher-cannot-tell).
 - Segments that only lost disks had stay listed, and are refused, unless the encoder or [a box](recall.md) gives them while their publisher runs.
-- An application misses what a live file gains after it has passed that file, and `liveOrder` [can lack](impossible.md#a-live-file-that-grows-late) a late rest. Gateways serve the file whole from then on, and later files wait for up to three more.
+- An application misses what a live file gains after it has passed that file. Gateways serve the file whole from then on, and later files wait for up to three more.
 - An origin that neither control's backup nor `cluster.toml` lists can pass the cap after a restore, if most other servers have lost their disks too and it cannot reach control. That ends with its homes' passes, unless an unlisted scheduler is cut off with it.
 
 ## Known issues
@@ -34,7 +34,7 @@ The [README](../README.md#what-cannot-be-fixed) gives each of these one short li
 - Live players stall for more than a segment in a sudden shortage, if their ladder cannot be mixed or is in byte ranges, though its lowest rung fits twice over.
 - So do low-latency players, for 5 to 8 s, since a segment has to be finished on the rung that it began on.
 - VLC and ffmpeg stop at the end of a live MPD's period, if a new publisher had to leap.
-- The library's `liveOrder` omits a lost segment that was sent again on the asset track, as when its own publisher has moved to a new edition. Gateways play it.
+- The library's `liveOrder` omits a lost segment that was sent again on the asset track, as when its own publisher has moved to a new edition. It also omits a grown file's rest once that has been paged, and a late one that a gap or an earlier rest's own number follows. Gateways play them all.
 - A request for a byte range over many segments ends in a dropped connection, if supply fails on the way for over 45 s.
 - A gateway leaves a request unanswered for over 7 s, if its box gets only about one percent of a core.
 - hls.js loses a few seconds on its return from the fallback, if it changed rung there and the encoder forgets discontinuities, as ffmpeg does with `append_list`.

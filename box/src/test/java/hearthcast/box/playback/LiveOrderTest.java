@@ -125,6 +125,17 @@ class LiveOrderTest extends EventStage {
     }
 
     @Test
+    @ExpectedToFail(value = "no index says how much a rest's own number holds", withExceptions = AssertionError.class)
+    void andWhatItGainedLateAfterThat() throws Exception {
+        airAFileThatGrows();
+        airTheNext();
+        encoder.write("0.ts", "video 0+!");
+        pass(4_000);
+
+        assertThat(String.join("", played())).isEqualTo("video 0+!video 1");
+    }
+
+    @Test
     void andWhatTheVeryLastGained() throws Exception {
         airAFileThatGrows();
         list(1, "#EXT-X-ENDLIST\n");
