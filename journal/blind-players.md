@@ -87,7 +87,7 @@ Nothing was tried for the last three, or for the downgrades of the first. The th
 ## What is left
 
 - **World 930182** went from 0 to 17,898, and on three other seeds refuses 0, 59 and 118 both before and after. Its caches are empty, and its shards stayed behind for minutes, answering three asks in four with no box.
-  It tipped with the changes for [a mass start](mass-start.md) or those beside them, but not by the wait for shards that are behind. Why it does not recover is not traced.
+  It tipped with the changes for [a mass start](mass-start.md) or those beside them, but not by the wait for shards that are behind. It was [traced and mended later](knocks.md).
 - **Jams that are none.** In world 930064, boxes that thaw answer a greeting after 5 s. That passes for a queue unless a later bid has overtaken it, and a home in a jam neither hedges nor asks an origin.
   World 930105's refusals look alike. A last try at an origin in a jam might end both, and was not tried. Since then [one late box starts no jam](late-boxes.md).
 - **The bound** does not charge the second that an origin needs to start. World 910372's 342 fall in that second.

@@ -126,7 +126,8 @@ In a denser crowd the opposite refused: just after boxes had gone, a segment tha
 | **That, and for three segments after such a loss only what relays have is promised** | 0 / 12,954 | 136 / 34,164 | 3.6 |
 | That, and likewise once a tenth of its relays are silent | 0 / 13,384 | 168 / 35,609 | 3.9 |
 
-Median starts stayed within 10 ms. The caution costs Close most of the gain, and was kept since refusals come first. With half alone, `homes-match` gave 706 for 678. No unseen seed of Dense was run.
+Median starts stayed within 10 ms. The caution costs Close most of the gain, and was kept since refusals come first. With half alone, `homes-match` gave 706 for 678. Four seeds of `six-matches` did not change at all.
+On seed 77301, which was not tuned on, the first 65 s of the whole `crowd-close` went from 5 / 31,519 to 0 / 28,080. Two new seeds of Dense still refused 36 and 1,100; they were not run without the rules.
 
 **`crowd-close`'s roofline.** Of 15,805 on seed 1, about 5,200 are joiners' first two segments, since a shard without viewers of films knows no lines. Starting those on the top rung would make the median start several times as long, so it was not tried.
 About 5,500 fall in the outage and the 5 s after it. Those two alone are over the mark of 10,000. Refusals in Dense are left where the promise was made before the home had met a dead relay.

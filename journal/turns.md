@@ -100,6 +100,7 @@ The large drills ran without this, and what it gains in them is not measured.
 
 The rests that they replaced also made a *small* crowd quiet: under 0.25 bids a request at a silent origin, and up to 3 a second at a full one. With turns to spare, the same homes make 5 and 9.
 The origin can afford those by its own word, but it is a step back, so the old checks stay, as tests that are expected to fail. Slowing turns on unheard bids alone would mend it, and would let liars starve an origin.
+The rests [came back](knocks.md), beside the turns.
 
 ## Details, as of 0.7.0
 

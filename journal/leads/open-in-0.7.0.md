@@ -7,7 +7,7 @@ Readers found more in [the changed tests](../second-reading-0.7.0.md).
 
 | Design | What happened |
 |---|---|
-| The delivery core | One seed of `crowd-close` refused 25 in 100,000. Worlds 930182 and 930064 [refuse without need](../blind-players.md#what-is-left). |
+| The delivery core | One seed of `crowd-close` refused 25 in 100,000. World 930064 [refused without need](../blind-players.md#what-is-left). |
 | Reserved egress | One seed of `crowd-close` went from 0 refused and 13,575 downgraded to 3 and 18,870, and `town-blackout` from 0.4 refused to 0.8 over five seeds. |
 | The whole fleet | [Recovery from a restart of all schedulers took 88 s, and 250 grants were on relays without their orders](../whole-fleet.md#what-they-showed). |
 | A whole region | It [refused 4,001](../where-time-goes.md), and did not recover. A fleet in which a tenth of the boxes answer very late has not been simulated. |
