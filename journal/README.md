@@ -195,7 +195,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Weak tests](weak-tests.md)
 - [Are the changed tests as strict as before? (K154)](second-reading.md)
 - [A second reading of the verdicts of "impossible"](impossible.md)
-- [What cannot be fixed, and what is open: the exact conditions](what-cannot-be-fixed.md)
+- [The open bugs' exact conditions](open-bugs.md)
 - [Verdicts on the bugs that were known at 0.5.0](verdicts.md)
 - [The known lists](known-lists.md)
 - [Leads](leads.md)

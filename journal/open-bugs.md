@@ -1,28 +1,8 @@
-# What cannot be fixed, and what is open: the exact conditions
+# The open bugs' exact conditions
 
-The [README](../README.md#what-cannot-be-fixed) gives each of these one short line, and links to the tests. The arguments are in [the verdicts](verdicts.md) and [their second reading](impossible.md).
+The [README](../README.md#known-issues) gives each of these one short line, and links to its test. What cannot be fixed is [in the manual](../docs/limits.md#what-cannot-be-fixed).
 
-## Losses and wrong answers
-
-- The ledger forgets a start of a box that has been silent for seven days, behind nine later ones (four, if it began without the ledger's word), and cannot then tell its receipts from replays.
-- Boxes on clones of one disk each lend all its slots until the ledger has credited both, if no scheduler hears both. That recurs if the idle one restarts, or the other earns nothing for an hour, and lasts while a clone cannot read its receipts.
-- Homes can read a source's token if it is a folder with an ordinary name, the source repeats it, and you have not given it to `--secret`.
-- If control is restored twice, nothing from the first restore is in reach at the second, and the calendar went back in between, a third restore can prefer the earlier commands. Values that 0.6.0 set have no stamps to go by.
-- The last segment before an encoder's restart is left out if no playlist that the publisher gets names it, as when a source's mirrors all lag.
-- An event whose rest is lost with every copy, before its end is known, can only be called unfinished. If lost disks had its only index or page, the recording has only what the next encoder lists.
-- At a takeover, two HLS encoders are taken to be equally far behind the event. If one lagged, the recording lacks or repeats the difference.
-- Bytes that a home reported to a scheduler as it died are counted only as unconfirmed.
-- Three ledger replicas with folders as `init` made them found a new group, if no directory in their reach says that theirs has given credit. Control notes that within seconds.
-- A dishonest home can hold 30 upload slots through each shard, where an honest one takes 12: a shard sees grants, and an honest home needs that many.
-- A lying home can raise a false alarm about a server that no other network speaks for. Homes of 0.6.0 say nothing.
-- Without the key, a source's error message that is no text passes for an encrypted segment if [a segment could have its size](../docs/limits.md#what-a-publisher-cannot-tell).
-- Segments that only lost disks had stay listed, and are refused, unless the encoder or [a box](recall.md) gives them while their publisher runs.
-- An application misses what a live file gains after it has passed that file. Gateways serve the file whole from then on, and later files wait for up to three more.
-- An origin that neither control's backup nor `cluster.toml` lists can pass the cap after a restore, if most other servers have lost their disks too and it cannot reach control. That ends with its homes' passes, unless an unlisted scheduler is cut off with it.
-
-## Known issues
-
-### Requests are dropped, late, or refused without need
+## Requests are dropped, late, or refused without need
 
 - One simulated fleet in ten to twenty refuses more than need be: up to 40% of requests, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
 - With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
@@ -42,7 +22,7 @@ The [README](../README.md#what-cannot-be-fixed) gives each of these one short li
 - A viewer whose line is barely fast enough gets its first segment from an origin, or is refused it, though boxes are free.
 - In one or two simulated runs in a thousand, service or the top rung is not back 40 s after the last fault. It takes caches too small for 16 segments on all rungs, or an uncached title whose only rung has a high bit rate.
 
-### Targets for speed and size are missed
+## Targets for speed and size are missed
 
 - The household's own upload keeps under 80% of its speed, if its router has only 5 ms of buffer and the box's processor is shared with busy programs.
 - A box that fills its uplink while it plays takes over 128 MB and 0.07 of a core, and may deliver under 90% of the line.
