@@ -120,3 +120,28 @@ A model tester ran 92ce4df4 on real processes, once each.
 | Homes behind NAT, whose porters and then a scheduler were killed | All 708 requests were right, and played bytes exact |
 | Hours and a budget for filling | Both stop it, and `--preheat` finishes |
 | Schedulers with two hosts each, the first killed | **Every home threw at each poll, and polled without pause.** A URL's place in the list had passed for its scheduler's. Fixed. |
+
+## The last changes before the release
+
+A model that wrote none of them read the product's changes from d5689539 to 0f1f85f1, with c0cc5a7c and 707870ea, and the tests of that range and of 08f7c6fe.
+It found no loss of stored data, no wrong bytes and no break with 0.6.0: no message changed, and older servers skip a word on a replica. That is by reading. It ran only `LibraryTakeoverTest`, which passed ten times on a busy machine.
+
+| Finding | Since |
+|---|---|
+| A box could rest until its next term, if an answered call fell due during a second one | Fixed, with `RollCallTest` |
+| `Recall` spends its three tries even while control or the schedulers are away, and then never asks the boxes that have a segment | **Open, with no test.** [The argument](impossible.md#segments-that-only-lost-disks-had) now calls it untried. |
+| `liveOrder` lacks a grown file's end once that is paged, which was filed as impossible | **A known issue.** Its test has a second growth, and none has the paged case. |
+| "For any such bytes there is a key" was false, by counting | The argument on ciphertext was corrected, and holds. So does that on an unlisted origin. |
+| Wrong guesses: a box whose clock stood still rests for long; a replica is blamed after a short cut | A prompt answer prevents the rest, and complaints count only from when the judge has seen the replica at work. |
+
+| Test | Verdict | Why |
+|---|---|---|
+| `TipsTest` | Rightly replaced | The old story was the bug. Fifty tips that each come back now stop the tips. |
+| `JamTest`, `DelayTest` | The same checks, by design of many boxes | Each trip is now another box's, and one late box has its own test. |
+| `MeritTest`, `SilentOriginTest` | As strict | Two marks went, and their bounds stayed. |
+| `PlacementUnderCapTest` | As strict | With 200 homes its last bound stops at half of the share, as the design does. |
+| `KnownIssuesTest`, `AutoStreamTest`, `ReleasedDataTest`, `DemoTest`, `TunnelTest`, `ServerLayoutTest` | As strict or stricter | |
+| The audit's upgrade | Another story; stricter on events and credit | It counts refetched bytes only after the upgrade, but now demands untouched cache files. Servers all go before homes, so it no longer has a new home beside an old scheduler or origin. |
+| `congested_shards_stay_behind` | Moved to the fixed cases unchanged | The reader did not run it. |
+
+No new test seemed to depend on a race. **Not read:** a few lines of the drill's tunnel and overlay, `FetchedTest`, and the two stored clusters of 0.2.0.
