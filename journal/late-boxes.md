@@ -10,7 +10,7 @@ that once each way before it begins, and then runs at full speed, which flatters
 
 ## What spread it
 
-A 32nd of `region-eighth.toml` with 700 titles, and all its storms. A tenth of the homes are hit from 60 s on.
+A 32nd of `region-eighth.toml` with 700 titles and two schedulers, and all its storms. A tenth of the homes are hit from 60 s on.
 
 | Their line | Healthy, films | Healthy, live | The late, films | Greetings, thousands |
 |---|--:|--:|--:|--:|
@@ -18,7 +18,14 @@ A 32nd of `region-eighth.toml` with 700 titles, and all its storms. A tenth of t
 | 150 ms each way | 5 / 1,692 | 0 / 8,873 | 290 / 57,582 | 385 |
 | 600 ms | 11 / 4,131 | 6 / **52,644** | 3,136 / 62,509 | 541 |
 | 5 packets a second each, queued for up to 2 s | 4 / 570 | 0 / 5,147 | 45,368 / 27,388 | 441 |
-| 600 ms, with all changes below but the last | 0 / 179 | 0 / **7,426** | 3,271 / 61,443 | 443 |
+| 600 ms, seed 2 | 27 / 5,197 | 0 / 62,527 | 3,368 / 61,146 | 550 |
+| **With the changes below:** sound | 0 / 118 | 0 / 4,047 | | 361 |
+| 150 ms | 1 / 411 | 0 / 5,391 | 135 / 56,537 | 391 |
+| 600 ms | 0 / 203 | 0 / **2,798** | 3,354 / 60,718 | 432 |
+| The queue | 0 / 197 | 6 / 3,060 | 23,807 / 46,569 | 418 |
+| 600 ms, seed 2 | 0 / 182 | 0 / 3,872 | 2,978 / 61,527 | 420 |
+
+The two sound runs show how far the live figure moves by chance.
 
 I expected the full queue to do the most harm. It does the least to others: a box that drops packets soon looks gone, and everything handles that. The harm comes from one that always answers in the end.
 
@@ -57,7 +64,12 @@ Every verdict is relative. A shard whose own link is late rests nobody, since it
 | `homes-bedtime` | 0 / 7,512 | 0 / 7,445 | 636, 699 |
 | The same, seeds 6 and 7 | 0 / 5,166; 0 / 6,524 | 0 / 5,717; 0 / 6,695 | 439, 445; 447, 342 |
 | `rural` | 0 / 6,904 | 0 / 6,980 | 2,507, 2,490 |
+| `crowd-close`, seeds 11, 12 and 77301 | 0 / 15,086; 2.5 / 16,349; 0 / 17,746 | 0 / 15,349; 0 / 14,129; 5 / 17,041 | Within 12 |
 | A 24th of `rough-storm`, with its jitter and frozen boxes | 12 / 11,450 | 11 / 11,446 | 1,035, 1,044 |
 | The same, seed 6 | 117 / 11,871 | 68 / 11,565 | 1,012, 1,002 |
 
-**Still open.** The late homes themselves gain nothing. Behind the shared queue their live viewers refused 58% before and 57% after, although shards stop naming the boxes beside them: a crowd's own packets fill it.
+**Two holes in the rest.** At first any beat that came just after a call ended it, although the beat had left long before; the first test found that. And a call that had been answered could begin a rest that nothing ended,
+if a second call fell due while the shard was behind. A model that read the code found that, and `RollCallTest` has it.
+
+**Still open.** The late homes themselves gain little. Behind the shared queue their films refuse half as much, since shards stop naming the boxes beside them, but their live viewers still refuse 66%, against 92.
+In the smaller trial they gained nothing. Those that are only late stay on low rungs.

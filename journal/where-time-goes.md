@@ -21,6 +21,62 @@ Before the third round, with [late boxes](late-boxes.md) kept from healthy homes
 9. Is the queue in the test network? Each machine times ten echoes a second with the others. If some machines are late again, do the rest stay healthy?
 10. What does bundling save among a hundred machines, which three hosts on one cannot show?
 
+## The third round: 45% of the region
+
+`region-part.toml` has 350,000 boxes, 225,000 viewers and a live crowd of 50,000, with the second round's storms, faults, shrink and delay between machines. The killed scheduler is one of seven.
+Every request was checked, and the leases and receipts of one box in 256. Sockets were allowed 32 MB of buffer. It is one run, of build 0f1f85f1, and took 191 core-hours. A trial of the scripts on four machines took two more.
+
+| | 45% | The second eighth | The whole |
+|---|--:|--:|--:|
+| Machines for homes + servers | 117 + 15 | 31 + 12 | 229 + 27 |
+| Refused / downgraded per 100,000, after 30 s. The marks are 5 / 1,200. | **6.36** / **1,479** | 0.26 / **1,270** | **4,001** / **24,143** |
+| ... in the half of the machines that downgraded least | 0.23 / 1,159 | | 21,105 downgraded |
+| The five promises | Kept | Kept | Kept |
+| Refused in the first 10 s, % | 1.1 | 0.18 | 1.3 |
+| Homes' machines busy after 30 s, %: all, and the busiest. The mark is 60. | 41; **60** | 47; 59 | **60**; **87** |
+| Stolen, % | 17 | 14 | 1 |
+| A request's cost to the fleets, ms | 4.1 | 4.3 | 4.3 |
+| Packets a second from each, in thousands | 11 | 31 | 47 |
+| Echoes between homes' machines, ms: typical, slowest 1% and 0.1% | 11; 138; 382 | | |
+
+| From `tools/drill-table` | 45% |
+|---|--:|
+| **Half, 90% and the last of the machines had finished after, s** | |
+| Boxes join | 13, 13, 13 |
+| Mass start | 11, 25, never |
+| Boxes are switched off; the live crowd joins; a scheduler returns; the origin stutters | 0, 0, never |
+| A ledger and a scheduler are killed; the ledger returns | 0, 0, 8 at most |
+| Half the boxes leave | 13, 13, never |
+| They come back | 0, 0, 19 |
+| Receipts drain | 97, 100, 101 |
+| **The typical request and the slowest 1%, ms** | |
+| A start or a seek | 451; 2,425 |
+| A later request, until it is in hand or refused | 1; 15 |
+| An ask, until a shard's answer | 25; 418 |
+| A played fetch, mostly ahead: until its first bid | 0; 8,258 |
+| ... then until its first byte | 63; 9,175 |
+| ... then until its last | 1,704; 11,272 |
+| **The cores of homes' machines; of servers', % while viewers watched** | |
+| Our processes, with their system calls | 31; 5 |
+| Stolen; waiting for disk | 17, 0; 10, 0.1 |
+| Idle | 40; 75 |
+| The rest, mostly the tunnel | 12; 10 |
+
+**Both marks were missed, narrowly.** Three machines had 825 of the 878 refusals, nine tenths of them while the hypervisor took 48 to 72% of their time and half the boxes were away. Their typical echo then took 40 to 235 ms.
+The other 114 refused 0.39 and downgraded 1,319. Without the six that downgraded most it is 1,200, so even sound machines have no margin: they downgrade while the live crowd joins, and for 20 s after half the boxes leave.
+65 machines' timers were over 30 ms late at the 99th percentile, the start included, which the harness calls saturated.
+
+**It did not spread, and it recovered.** The last 40 s refused 0.5 and downgraded 111. But these machines were late by a tenth of a second, and the run does not say what [the changes for late boxes](late-boxes.md) gained by themselves.
+The evidence for those is the simulator's.
+
+**The tunnel had no standing queue.** None of 215,076 echoes was lost, and a machine's typical echo followed its steal. No machine of homes passed 15,000 packets a second. The schedulers' reached 51,000 for five seconds.
+So the whole's supposed limit of 40,000 was avoided, and not confirmed.
+
+**Bundling by machine.** All lanes of a fleet now fill one bundle for each other host, and the lane that receives it passes the packets on. A request's 76 packets took 20 datagrams. I expected to save two in five, and a machine sends a third of what one did in the eighth, with 5% fewer homes.
+The old way was not run beside it. The fleets cost about as much as before, and the tunnel's share of the cores fell only from 15 to 12%.
+
+**Size hid nothing new up to 45%.** The whole was not run again: it needs about 450 core-hours, which were not left. A mistake cost about 20: copying the build to 132 machines took 45 s, which used up the lead of `--start-at`, so every host refused to begin.
+
 ## The second round, with server faults
 
 `region-eighth.toml` and `region-whole.toml` add three faults to the storms: the leading ledger replica is killed at 80 s and returns with an empty disk, a scheduler likewise at 115 s, and one of two origins is frozen for three quarters of the time from 140 to 180 s.
@@ -74,14 +130,14 @@ A machine began to refuse as it passed about 40,000 packets a second, while its 
 Each sent half as many again as in the eighth: it had 8% more homes, few packets share a datagram at this size, and the rest was the failure's own work.
 
 **It did not stay there.** A slow machine's boxes are everybody's sources and relays. A healthy machine's homes sent 2.6 times the greetings of an eighth's, which loads every tunnel further, and even the best half downgraded 21,105.
-Nothing recovered while the crowd stayed: the last ten seconds refused 11%. Real homes share no tunnel, but a fleet in which a tenth of the boxes answer very late is a fair case, and it has not been simulated.
+Nothing recovered while the crowd stayed: the last ten seconds refused 11%. Real homes share no tunnel, but a fleet in which a tenth of the boxes answer very late is a fair case, which [has since been simulated](late-boxes.md).
 The origins' machines reached 63,000 packets a second again, but the crowd was never lost: 94% of its requests played. **Whether size itself hides anything more is still unknown.** The next run should be a half, on 160 machines.
 
 **The gap to the simulator** is mostly live joiners: a drill's take two low segments each, and the simulator's one. A scenario's player asks 63 ms after its playlist, by which time simulated relays have just answered and real ones have not.
 With 20 ms less, the simulator's live downgrades rose 2.6 times. A real gateway holds the playlist until it has the index, but the scenario was left as it is. The rest is the crowd after half the boxes leave, which was not traced.
 
 **Cost.** Homes now wake on their lane's steps, and read the clock once a task. Alternate machines of the first eighth had either build: 3.62 against 3.46 ms at the median from 100 to 150 s, and 5.08 against 4.74 at the end.
-That is 5%, and no more than machines differ. The limit of 0.8 is as far off as before. Bundling packets by machine, not by lane, should save two datagrams in five at this size by arithmetic, and was not built.
+That is 5%, and no more than machines differ. The limit of 0.8 is as far off as before. Bundling packets by machine, not by lane, should save two datagrams in five at this size by arithmetic, and was built for the third round.
 
 ## The first round
 
