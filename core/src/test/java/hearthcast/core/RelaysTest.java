@@ -27,8 +27,10 @@ import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.transfer.Source;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -71,6 +73,20 @@ class RelaysTest {
         assertThat(bytes(each -> !isViewers(each))).isLessThan(bytes(RelaysTest::isViewers));
         assertThat(bytes(each -> each.ticket.isCentral())).isLessThan(bytes(RelaysTest::isViewers) / 2);
         assertThat(caches).allMatch(cache -> cache.put.isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void relaysWhoseOrdersWereLostGetThemAgainBeforeAnyViewerDowngrades(int oneIn) {
+        Set<Long> ordered = new HashSet<>();
+        stage.lost = datagram -> datagram.type() == OrderDecoder.TEMPLATE_ID
+                && ordered.add(datagram.to())
+                && ordered.size() % oneIn == 0;
+        join(60);
+        publish(6, 4_000);
+
+        assertThat(endings).allMatch(ending -> ending.played >= 0 && SegmentKey.track(ending.played) == 0);
+        assertThat(caches).filteredOn(cache -> !cache.relayed.isEmpty()).hasSameSizeAs(ordered);
     }
 
     @Test

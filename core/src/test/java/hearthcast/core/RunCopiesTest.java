@@ -16,6 +16,7 @@ import hearthcast.core.catalog.Track;
 import hearthcast.protocol.HomeCounter;
 import hearthcast.protocol.auth.Proof;
 import hearthcast.protocol.auth.Rank;
+import hearthcast.protocol.message.AskEncoder;
 import hearthcast.protocol.message.FeedDecoder;
 import hearthcast.protocol.message.FillDecoder;
 import hearthcast.protocol.message.OrderDecoder;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,36 @@ class RunCopiesTest {
         stage.shard(SHARD_A);
         stage.lost = datagram -> datagram.type() == FillDecoder.TEMPLATE_ID;
         stage.transport.script = Scripted::flow;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aColdRunIsCopiedByBoxesWhoseOrdersWereLost(boolean hearLaterOnes) {
+        stage.origin(50_000_000);
+        lend(4, 0);
+        Set<Long> ordered = new HashSet<>();
+        Predicate<Stage.Datagram> usually = stage.lost;
+        stage.lost = datagram -> {
+            if (datagram.type() == OrderDecoder.TEMPLATE_ID) {
+                ordered.add(datagram.to());
+            }
+            return datagram.type() == OrderDecoder.TEMPLATE_ID || usually.test(datagram);
+        };
+        Consumer<AskEncoder> pleads =
+                ask -> ask.flags().fresh(true).first(true).thin(true).urgent(true);
+        for (int left = 10; left > 0 && ordered.isEmpty(); left--) {
+            new Puppet(stage, homes++).list(SEGMENT, pleads);
+        }
+        stage.lost = usually;
+        for (int left = hearLaterOnes ? 4 : 0; left > 0; left--) {
+            new Puppet(stage, homes++).list(NEXT_RUN, pleads);
+        }
+        stage.runMs(12_000);
+
+        assertThat(IntStream.rangeClosed(1, 4).filter(serial -> ordered.contains(Stage.address(serial))))
+                .isNotEmpty()
+                .allMatch(serial ->
+                        caches.get(serial - 1).put.stream().anyMatch(key -> SegmentKey.sequence(key) < Shelf.RUN));
     }
 
     @Test

@@ -45,8 +45,6 @@ public final class BoxAgent implements Source {
     private final Porter porter;
     private final Lodging lodging;
     private Offer offer;
-    private long orderTerm;
-    private long fillStampUs;
 
     public BoxAgent(
             HomeLink link,
@@ -196,32 +194,22 @@ public final class BoxAgent implements Source {
     }
 
     private void onFill(FillDecoder fill, boolean isWhole) {
-        if (isNew(fill.term(), fill.stampUs())) {
+        if (membership.onCommand(fill.term(), fill.stampUs())) {
             stock.filler.fill(
                     fill.shelf(), fill.cells(), fill.displace() != 0, fill.seed() != 0, isWhole && fill.awaited() != 0);
         }
     }
 
     private void onUnshelve(UnshelveDecoder order) {
-        if (isNew(order.term(), order.stampUs())) {
+        if (membership.onCommand(order.term(), order.stampUs())) {
             stock.shelves.remove(order.shelf(), order.cells());
         }
     }
 
     private void onOrder(OrderDecoder order) {
-        if (isNew(order.term(), order.stampUs())) {
+        if (membership.onOrder(order.term(), order.stampUs())) {
             stock.copies.onOrder(order);
         }
-    }
-
-    /** An order counts only in its term, and not after a later one. */
-    private boolean isNew(long term, long stampUs) {
-        boolean isNew = term == membership.term() && (term != orderTerm || stampUs > fillStampUs);
-        if (isNew) {
-            orderTerm = term;
-            fillStampUs = stampUs;
-        }
-        return isNew;
     }
 
     private Offer offerNow() {
@@ -259,6 +247,11 @@ public final class BoxAgent implements Source {
         @Override
         public long porter() {
             return lodging.state();
+        }
+
+        @Override
+        public void onEmptyGrant() {
+            membership.beatSoon();
         }
 
         @Override

@@ -33,6 +33,9 @@ final class Guests {
         void onGreeted(Guest guest, boolean shardIsYoung);
 
         void onUnanswered();
+
+        /** The shard has granted a reel of which the box has nothing, so its order may have been lost. */
+        void onEmptyGrant();
     }
 
     private record Withdrawn(long holder, long startByUs) {
@@ -223,6 +226,9 @@ final class Guests {
             }
             open.add(guest);
             link.counters().increment(HomeCounter.RUNS);
+            if (host.held(guest.reel) == null) {
+                host.onEmptyGrant();
+            }
         }
         return admitted;
     }

@@ -23,6 +23,17 @@ final class Carried {
     boolean gone;
     long confirmedUs;
 
+    /** The stamp of its order, until the box has heard that, and how often it has been repeated. */
+    long unheardUs = Long.MIN_VALUE;
+
+    int repeats;
+
+    /** Of a run, as it was ordered: the segment to begin with, when that is needed, and how hard to press for it. */
+    int sequence;
+
+    long neededUs;
+    short pressing;
+
     /** Of a hand of a run: for how many more children it has a place. */
     int places = UNPLACED;
 

@@ -208,6 +208,10 @@ final class Crowds {
                 box.stalledUs = isStalled ? nowUs : box.stalledUs;
             }
         }
+    }
+
+    /** Call after {@link #onBeat}. */
+    void dropUnlisted(Member box, long nowUs) {
         if (!box.copies.isEmpty()) {
             box.copies.removeIf(copy -> copy.gone |= nowUs - copy.confirmedUs > ORDER_US);
             box.relays = (int)
