@@ -1,6 +1,5 @@
 package hearthcast.lab.bench.placement;
 
-import hearthcast.core.pool.RoundTrip;
 import hearthcast.protocol.Times;
 import hearthcast.protocol.auth.Grant;
 import hearthcast.protocol.message.Outcome;
@@ -10,20 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A home as it asks for one pool: for a viewer, or for a box that relays or copies. Shards are places in the region. */
 final class AskingHome {
-    /** A first guess at the round trip, and how long the product doubts a shard that was overdue or is said to be down. */
-    private static final int FIRST_GUESS_US = 9_000;
-
-    private static final long OVERDUE_US = 8_000_000;
-    private static final long DOWN_US = 32_000_000;
-
     /** A grant is noted as a box, a mint, and a number above a speed. */
     private static final int NOTE_LONGS = 3;
 
-    final RoundTrip roundTrip = new RoundTrip(FIRST_GUESS_US);
+    final Manners manners;
 
     /** Null for a box. */
-    @Nullable
-    BenchViewer owner;
+    final @Nullable BenchViewer owner;
 
     long id;
     int socket;
@@ -44,13 +36,28 @@ final class AskingHome {
     // The need in hand.
     long dueUs;
     boolean open;
-    boolean urgent;
+    long neededUs;
+
+    /** The run or channel, and the number of the first ask for it. */
+    long reel;
+
+    long firstAsk;
 
     /** It has a pool, and wants more boxes for it. */
     boolean topsUp;
 
+    /** It wants them because its first answer had too few. That one has decided its request. */
+    boolean isThin;
+
     int asks;
     long awaited;
+
+    // Pacing
+    boolean isNew;
+    int place;
+    int unanswered;
+    int rounds;
+    long againUs;
 
     /** Where a box asks, or a viewer of the bare mix; -1 for the others. */
     int ownShard = -1;
@@ -61,29 +68,15 @@ final class AskingHome {
     boolean reviewed;
     private final long[] notes = new long[Sizes.MAX_GRANTS * NOTE_LONGS];
 
-    private long overdue;
-    private long overdueUntilUs;
-    private long down;
-    private long downUntilUs;
-
-    AskingHome(long id, int socket) {
+    AskingHome(long id, int socket, @Nullable BenchViewer owner) {
         this.id = id;
         this.socket = socket;
+        this.owner = owner;
+        manners = owner == null ? new Manners() : owner.manners;
     }
 
-    void onOverdue(int shard, long nowUs) {
-        overdue = (nowUs < overdueUntilUs ? overdue : 0) | 1L << shard;
-        overdueUntilUs = nowUs + OVERDUE_US;
-    }
-
-    void onAnswer(int shard, long saidDown, long nowUs) {
-        overdue &= ~(1L << shard);
-        down = saidDown & ~(1L << shard);
-        downUntilUs = nowUs + DOWN_US;
-    }
-
-    boolean suspects(int shard, long nowUs) {
-        return (((nowUs < overdueUntilUs ? overdue : 0) | (nowUs < downUntilUs ? down : 0)) >>> shard & 1) != 0;
+    boolean isUrgent(long nowUs) {
+        return neededUs - nowUs <= Pacing.URGENT_US;
     }
 
     void note(Grant grant, float bytesPerS) {

@@ -8,6 +8,8 @@ final class BenchViewer {
     /** The picture's comes first. */
     final List<AskingHome> pools = new ArrayList<>(3);
 
+    final Manners manners = new Manners();
+
     /** The request in hand, and how many of its pools have no sources for it yet. */
     long dueUs;
 

@@ -2,6 +2,7 @@ package hearthcast.lab.bench.placement;
 
 import hearthcast.core.box.Membership;
 import hearthcast.core.box.Offer;
+import hearthcast.core.catalog.Reel;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.catalog.Title;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's boxes. Each runs the product's own {@link Membership}, so it joins, beats and fails over as a real one
@@ -148,6 +150,7 @@ final class Boxes {
         if (box.membership.shard() != 0 && box.listedTerm == box.membership.term()) {
             wire.outbound.begin(beat).term(box.listedTerm).clockUs(wire.nowUs());
             beat.wantsAck((short) (wantsAck ? 1 : 0)).leaving((short) 0).porter(box.truth.porter);
+            beat.orderedUs(box.membership.orderedUs());
             beat.habits().uptimeS(MOST_UPTIME_S).departuresPerDay(1).habit(1);
             box.truth.write(beat);
             wire.from(own).sendAs(box.id, box.membership.shard(), beat, 0);
@@ -178,7 +181,7 @@ final class Boxes {
         }
         while (!early.isEmpty() && early.getFirst().untilUs < nowUs) {
             Early grant = early.removeFirst();
-            if (!grant.box.truth.carries(grant.reel) && unordered.add(new Awaited(grant.box.id, grant.reel))) {
+            if (!grant.box.truth.wasOrdered(grant.reel) && unordered.add(new Awaited(grant.box.id, grant.reel))) {
                 wire.counts.increment(Count.UNORDERED);
             }
         }
@@ -216,18 +219,42 @@ final class Boxes {
         }
     }
 
-    void onOrder(long id, OrderDecoder order) {
+    /** Returns whether the box begins a copy. */
+    boolean onOrder(long id, OrderDecoder order) {
         long reel = fleet.library().reel(order.segment());
-        long first = SegmentKey.withSequence(order.segment(), SegmentKey.sequence(reel));
+        Box box = boxes.get(fleet.ownOf(id));
         wire.counts.increment(Count.ORDERS);
+        box.membership.onOrder(order.term(), order.stampUs());
+        if (order.stripe() == Reel.DISMISSED) {
+            box.truth.dismiss(reel);
+            box.membership.beatSoon();
+            return false;
+        }
+        boolean isLive = fleet.library().isLive(reel);
+        boolean begins = !isLive || !box.truth.carries(reel);
+        long first = SegmentKey.withSequence(order.segment(), SegmentKey.sequence(reel));
         wire.counts.add(Count.UNORDERED, unordered.remove(new Awaited(id, reel)) ? -1 : 0);
-        boxes.get(fleet.ownOf(id)).truth.carry(reel, first, order.stripe(), order.root() != 0);
+        box.truth.carry(reel, first, order.stripe(), isLive ? order.pressing() + 1 : order.root());
+        return begins;
+    }
+
+    boolean carries(int own, long segment) {
+        return boxes.get(own).truth.carries(fleet.library().reel(segment));
     }
 
     /** Checks that the box is at that address, opened that term, has the segment, and can take the grant once and no later than it should. */
     void check(Shown grant) {
         int own = fleet.ownOf(grant.box);
         Box box = own < running ? boxes.get(own) : null;
+        if (grant.number != Shown.NO_GRANT) {
+            check(grant, own, box);
+        }
+        if (box != null && grant.warns) {
+            box.membership.checkSoon();
+        }
+    }
+
+    private void check(Shown grant, int own, @Nullable Box box) {
         Title title = Objects.requireNonNull(fleet.catalog().title(SegmentKey.title(grant.segment)));
         long reel = fleet.library().reel(grant.segment);
         wire.counts.increment(Count.GRANTS_CHECKED);
@@ -241,6 +268,9 @@ final class Boxes {
             wire.counts.increment(Count.WRONG_TIME);
         } else if (grant.shelved == 0 && !box.truth.carries(reel)) {
             early.addLast(new Early(box, reel, wire.nowUs() + ORDER_US));
+            if (!box.truth.shelves(title, grant.segment, 1)) {
+                box.membership.beatSoon();
+            }
         } else {
             box.onGrant();
         }

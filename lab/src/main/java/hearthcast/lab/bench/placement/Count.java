@@ -11,6 +11,12 @@ enum Count {
     COPY_ASKS,
     REPEATED_ASKS,
 
+    /** Pools that had no sources for a request although their run was not only asked for ahead, but needed. */
+    STARVED_POOLS,
+
+    /** Answers that came after their ask was overdue. */
+    LATE_ANSWERS,
+
     /** Asks that were only for a channel's edge, and datagrams that announced edges. */
     PROBES,
     ANNOUNCEMENTS,

@@ -32,7 +32,7 @@ public record HostPart(
         long lateUs,
         long seconds,
         PlacementTally.Packed tally) {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
 
     enum Job {
         CONTROL,

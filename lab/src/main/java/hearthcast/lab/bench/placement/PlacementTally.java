@@ -42,6 +42,10 @@ final class PlacementTally {
         /** No times: in which second after that restart each request was due that had sources. */
         SECOND_DECIDED,
 
+        /** The same for each ask, and each answer. */
+        SECOND_ASKED,
+        SECOND_ANSWERED,
+
         /** From when a receipt was due until the ledger had credited it. */
         RECEIPT
     }
@@ -71,8 +75,12 @@ final class PlacementTally {
         for (int span = 0; span < decided.length; span++) {
             decided[span] += requests * window.within(TrialWindow.SPANS.get(span), dueUs);
         }
-        if (dueUs >= window.restartUs()) {
-            record(Time.SECOND_DECIDED, (dueUs - window.restartUs()) / 1_000_000, requests);
+        onSecond(Time.SECOND_DECIDED, window, dueUs, requests);
+    }
+
+    void onSecond(Time time, TrialWindow window, long atUs, long count) {
+        if (atUs >= window.restartUs()) {
+            record(time, (atUs - window.restartUs()) / 1_000_000, count);
         }
     }
 

@@ -7,6 +7,9 @@ import org.agrona.MutableDirectBuffer;
 final class Shown {
     static final int BYTES = 6 * Long.BYTES;
 
+    /** In place of a number, for a later greeting that only warns. */
+    static final int NO_GRANT = -1;
+
     long box;
     long address;
     long term;
@@ -19,6 +22,9 @@ final class Shown {
 
     boolean isTipped;
 
+    /** Whether it tells the box to look for its shard. */
+    boolean warns;
+
     void write(MutableDirectBuffer into, int at) {
         into.putLong(at, box);
         into.putLong(at + 8, address);
@@ -27,7 +33,8 @@ final class Shown {
         into.putLong(at + 32, startByUs);
         into.putInt(at + 40, number);
         into.putShort(at + 44, (short) shelved);
-        into.putShort(at + 46, (short) (isTipped ? 1 : 0));
+        into.putByte(at + 46, (byte) (isTipped ? 1 : 0));
+        into.putByte(at + 47, (byte) (warns ? 1 : 0));
     }
 
     Shown read(DirectBuffer from, int at) {
@@ -38,7 +45,8 @@ final class Shown {
         startByUs = from.getLong(at + 32);
         number = from.getInt(at + 40);
         shelved = from.getShort(at + 44);
-        isTipped = from.getShort(at + 46) != 0;
+        isTipped = from.getByte(at + 46) != 0;
+        warns = from.getByte(at + 47) != 0;
         return this;
     }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
 /** Turns a tally into the benchmark's figures. */
@@ -49,6 +50,7 @@ final class Summary {
         result.put("bytes_per_box", tally.get(Count.SCHEDULER_LIVE_BYTES) / Math.max(1, tally.get(Count.BOXES_EVER)));
         result.put("held", wasHeld(tally));
         result.put("undecided", tally.undecided(Time.DECISION));
+        result.put("starved_pools", tally.get(Count.STARVED_POOLS));
         result.put("scheduler_cores", ratio(tally.get(Count.SCHEDULER_CPU_US), seconds * 1_000_000));
         result.put(
                 "scheduler_kernel_share",
@@ -72,6 +74,7 @@ final class Summary {
         result.put("datagrams_in_per_decision", ratio(tally.get(Count.SENT), decided));
         result.put("datagrams_out_per_decision", ratio(tally.get(Count.RECEIVED), decided));
         result.put("repeated_asks", tally.get(Count.REPEATED_ASKS));
+        result.put("late_answers", tally.get(Count.LATE_ANSWERS));
         result.put("short_answers", tally.get(Count.SHORT_ANSWERS));
         result.put("boxes_unready", tally.get(Count.BOXES_UNREADY));
         result.put("scheduler_drops", tally.get(Count.SCHEDULER_DROPS));
@@ -134,11 +137,18 @@ final class Summary {
             restart.put("back_after_s", back);
         }
         restart.put("undecided_each_second", missed);
+        restart.put("asks_each_second", each(missed, second -> tally.inSecond(Time.SECOND_ASKED, second)));
+        restart.put("answers_each_second", each(missed, second -> tally.inSecond(Time.SECOND_ANSWERED, second)));
+        restart.put("rejoined_by_second", each(missed, second -> tally.within(Time.BOX_REJOINED, second * 1_000_000)));
         restart.put("boxes_rejoined", tally.total(Time.BOX_REJOINED));
         restart.put("first_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 0)) / 1e3);
         restart.put("median_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 50)) / 1e3);
         restart.put("last_rejoin_s", Math.rint(tally.percentileMs(Time.BOX_REJOINED, 100)) / 1e3);
         return restart;
+    }
+
+    private static List<Long> each(List<Double> seconds, LongUnaryOperator figure) {
+        return LongStream.range(0, seconds.size()).map(figure).boxed().toList();
     }
 
     private static Map<String, Object> ledger(PlacementTally tally, long seconds) {

@@ -7,8 +7,10 @@ import hearthcast.protocol.message.BeatEncoder;
 import hearthcast.protocol.wire.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What one box really holds and has been granted, against which each grant on it is checked, and which its beats report. */
 final class Truth implements Membership.Workload {
@@ -18,13 +20,14 @@ final class Truth implements Membership.Workload {
     /** What a copy of a run is taken to need. */
     private static final long COPY_BYTES = 36_000_000;
 
-    private record Copy(long reel, long segment, int stripe, boolean root) {}
+    private record Copy(long reel, long segment, int stripe, int place) {}
 
     /** Shelves, rising, each above its cells. */
     final long[] holdings;
 
     private final long roomBytes;
     private List<Copy> copies = List.of();
+    private Set<Long> dismissed = Set.of();
     private long term;
     private int newest;
 
@@ -65,6 +68,19 @@ final class Truth implements Membership.Workload {
                 && ((int) holdings[at] & cells) == cells;
     }
 
+    /** A grant may still be on its way when its relay is dismissed. */
+    boolean wasOrdered(long reel) {
+        return carries(reel) || dismissed.contains(reel);
+    }
+
+    void dismiss(long reel) {
+        if (carries(reel)) {
+            copies.removeIf(copy -> copy.reel == reel);
+            dismissed = new HashSet<>(dismissed);
+            dismissed.add(reel);
+        }
+    }
+
     boolean carries(long reel) {
         for (int at = 0; at < copies.size(); at++) {
             if (copies.get(at).reel == reel) {
@@ -74,12 +90,12 @@ final class Truth implements Membership.Workload {
         return false;
     }
 
-    /** The box takes an order, and is done at once. {@code segment} is the reel's first, on the track that is carried. */
-    void carry(long reel, long segment, int stripe, boolean root) {
+    /** The box takes an order, and is done at once. {@code segment} is the reel's first, on the track that is carried, and {@code place} is as beats give it. */
+    void carry(long reel, long segment, int stripe, int place) {
         copies = copies.isEmpty() ? new ArrayList<>(1) : copies;
         copies.removeIf(copy -> copy.reel == reel);
         if (copies.size() < Sizes.MAX_COPIES) {
-            copies.add(new Copy(reel, segment, stripe, root));
+            copies.add(new Copy(reel, segment, stripe, place));
         }
     }
 
@@ -119,7 +135,7 @@ final class Truth implements Membership.Workload {
                 .copiesCount(copies.size());
         for (int at = 0; at < copies.size(); at++) {
             Copy copy = copies.get(at);
-            group.next().segment(copy.segment).stripe(copy.stripe).root((short) (copy.root ? 1 : 0));
+            group.next().segment(copy.segment).stripe(copy.stripe).root((short) copy.place);
         }
         openGrants = openGrants * 2 / 3;
     }

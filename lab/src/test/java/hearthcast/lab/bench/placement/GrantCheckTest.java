@@ -69,7 +69,7 @@ class GrantCheckTest {
         Title title = library.catalog.title(3);
         Truth truth =
                 new Truth(Map.of(Shelf.of(SEGMENT), Shelf.titleCells(3) | Shelf.cell(library.catalog.title(4), 3)), 1);
-        truth.carry(REEL + Shelf.RUN, REEL + Shelf.RUN, -1, false);
+        truth.carry(REEL + Shelf.RUN, REEL + Shelf.RUN, -1, 0);
 
         assertThat(truth.shelves(title, SEGMENT, 4)).isTrue();
         assertThat(truth.shelves(title, SEGMENT - Shelf.RUN, 1)).isFalse();
