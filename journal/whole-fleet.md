@@ -56,3 +56,13 @@ Whether the time goes to starting, to compiling under load or to lost joins was 
 - Count lost orders at the shard, or name only relays that have confirmed, except while a crowd arrives.
 - Let a viewer's greeting tell a box that its shard is dead. Boxes that moved took a median of 53 s.
 - Time a scheduler's start under load, and let it take joins before asks until it has boxes to give.
+
+## Questions for a second cluster, written before the run
+
+One machine reproduced the wrong grants and the slow restart, and both have [fixes](lost-orders.md) [now](scheduler-restarts.md). It cannot say:
+
+1. Is any grant wrong among 95 million, over tunnels that lose datagrams?
+2. With 54 schedulers starting at once, each with 260,000 boxes, where does the time go, and when is service back?
+3. Does any request stay undecided after the kill, in the worst of 18 regions, now that boxes move while the survivors are busiest?
+
+The ledger's 60 machines are left out, since its code is unchanged and no question is about it. The generator has changed too, so two more regions run it against schedulers without the fixes.

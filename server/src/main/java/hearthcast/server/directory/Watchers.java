@@ -31,6 +31,9 @@ final class Watchers {
     private long newsIn;
     private long missed;
 
+    /** No watcher is gone before this, so the polls of a large fleet need not look through them all. */
+    private long firstGoneAtMs = Long.MIN_VALUE;
+
     Watchers(LongSupplier clockMs) {
         this.clockMs = clockMs;
     }
@@ -107,9 +110,14 @@ final class Watchers {
 
     private void forgetGone() {
         long nowMs = clockMs.getAsLong();
+        if (nowMs < firstGoneAtMs) {
+            return;
+        }
         if (byName.values().stream().anyMatch(watcher -> watcher.goneAtMs <= nowMs && watcher.version < newsIn)) {
             missed = newsIn;
         }
         byName.values().removeIf(watcher -> watcher.goneAtMs <= nowMs);
+        firstGoneAtMs =
+                byName.values().stream().mapToLong(watcher -> watcher.goneAtMs).reduce(nowMs + GRACE_MS, Math::min);
     }
 }

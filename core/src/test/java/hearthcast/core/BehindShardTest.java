@@ -1,0 +1,70 @@
+package hearthcast.core;
+
+import static hearthcast.core.Stage.SEGMENT;
+import static hearthcast.core.Stage.SHARD_A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hearthcast.core.catalog.Catalog;
+import hearthcast.core.catalog.Shelf;
+import hearthcast.core.scheduler.Shard;
+import hearthcast.protocol.Batch;
+import hearthcast.protocol.message.AnswerDecoder;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+/** What a shard that is behind leaves for later, as it is just after a restart. */
+class BehindShardTest {
+    /** An empty batch, with a queue behind it. */
+    private record Queued(int size, long waitedMs) implements Batch {
+        @Override
+        public DirectBuffer datagram(int index) {
+            throw new IndexOutOfBoundsException(index);
+        }
+    }
+
+    @Test
+    void aNewShardCallsItsBoxesOnlyWhileItKeepsUp() {
+        Stage stage = new Stage(SHARD_A);
+        Shard shard = stage.shard(SHARD_A);
+        shard.expect(new Queued(0, 500));
+        stage.runMs(500);
+        shard.expect(new Queued(0, 0));
+        assertThat(callsBoxes(stage)).isFalse();
+
+        stage.runMs(2_000);
+        assertThat(callsBoxes(stage)).isTrue();
+    }
+
+    @Test
+    void aShardPlansItsShelvesOnlyWhileItKeepsUp() {
+        Stage stage = new Stage(SHARD_A);
+        Shard shard = stage.shard(SHARD_A);
+        shard.expect(new Queued(0, 500));
+        stage.runMs(500);
+        Catalog next = Stage.film(Shelf.RUN);
+        List<String> calls = new ArrayList<>();
+        stage.catalog = (Catalog) Proxy.newProxyInstance(
+                Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (self, method, arguments) -> {
+                    calls.add(method.getName());
+                    return method.getName().equals("equals") ? self == arguments[0] : method.invoke(next, arguments);
+                });
+        stage.runMs(500);
+        assertThat(calls).doesNotContain("title");
+
+        shard.expect(new Queued(0, 0));
+        stage.runMs(2_000);
+        assertThat(calls).contains("title");
+    }
+
+    private static boolean callsBoxes(Stage stage) {
+        new Puppet(stage, 50 + stage.sent(AnswerDecoder.TEMPLATE_ID).size()).list(SEGMENT, _ -> {});
+        return stage.sent(AnswerDecoder.TEMPLATE_ID)
+                .getLast()
+                .read(new AnswerDecoder())
+                .flags()
+                .young();
+    }
+}
