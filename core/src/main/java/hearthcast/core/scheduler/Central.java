@@ -37,14 +37,6 @@ final class Central {
     /** A viewer looks for room at no more origins, since each keeps a connection for it. */
     private static final int MOST_CHOICES = 6;
 
-    /**
-     * A shard's boxes are sent to look for it from this long after origins miss it, which spares them a move if it only
-     * restarts, and until they would find out by themselves.
-     */
-    private static final long LOST_FROM_US = 5_000_000;
-
-    private static final long LOST_UNTIL_US = 35_000_000;
-
     /** What one origin said last. */
     static final class Origin {
         final long address;
@@ -90,7 +82,6 @@ final class Central {
     private long unansweredSinceUs = Times.NEVER;
 
     private long down;
-    private long wentDownUs = Times.LONG_AGO;
     private int asks;
     private boolean isBusy;
     private long reportedBytes;
@@ -148,11 +139,6 @@ final class Central {
     /** A bit for each shard of this region that the origins have not heard from. */
     long down() {
         return down;
-    }
-
-    /** Whether boxes may still be waiting for work from one of those. */
-    boolean hasLostShard(long nowUs) {
-        return down != 0 && nowUs - wentDownUs > LOST_FROM_US && nowUs - wentDownUs < LOST_UNTIL_US;
     }
 
     /** Whether every origin's last answer was late, which the shard's own queue explains best. */
@@ -221,13 +207,13 @@ final class Central {
             origin.turnstile.onPollAnswered(tripUs);
             origin.awaitedSinceUs = Times.NEVER;
             origin.down = told.down();
-            agreeOnDown(nowUs);
+            down = agreedDown(nowUs);
             unansweredSinceUs = Times.NEVER;
         }
     }
 
     /** A shard that any origin hears is up. One that hears few origins may be cut off with them, so it speaks of nobody. */
-    private void agreeOnDown(long nowUs) {
+    private long agreedDown(long nowUs) {
         long agreed = -1;
         int heard = 0;
         for (Origin origin : origins) {
@@ -236,9 +222,7 @@ final class Central {
                 heard++;
             }
         }
-        agreed = heard > 0 && 2 * heard >= origins.size() ? agreed : 0;
-        wentDownUs = (agreed & ~down) != 0 ? nowUs : wentDownUs;
-        down = agreed;
+        return heard > 0 && 2 * heard >= origins.size() ? agreed : 0;
     }
 
     /** @param own this shard's address in the directory */
@@ -299,7 +283,7 @@ final class Central {
                             .placementBytesPerS((int) (sendingBytesPerS * part))
                             .reserves((short) 1));
         }
-        agreeOnDown(nowUs);
+        down = agreedDown(nowUs);
         unansweredSinceUs = anyKnown ? Times.NEVER : Math.min(unansweredSinceUs, nowUs);
     }
 }
