@@ -112,7 +112,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The directory under the cap](directory-under-the-cap.md)
 - [An origin that is short of CPU](origin-speed.md)
 - [Publishing, the gateway and live ingest, against their floors](other-paths.md)
-- [The whole fleet's servers](whole-fleet.md)
+- [The whole fleet's servers](whole-fleet.md): [orders that are lost](lost-orders.md), and [schedulers that die or all restart](scheduler-restarts.md)
 - [Bytes in flight at an origin](origin-intake.md)
 - [Origins: one upload, and repair from each other](origin-repair.md)
 - [A publisher knows origins by their runs](origin-runs.md)

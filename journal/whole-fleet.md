@@ -51,18 +51,38 @@ Even at the best single figure the fleet would need 21 cores, so the mark needs 
 **For 25 s after the restart, undecided requests rose as fast as pools run out.** So hardly any new run was placed in that time. On one busy machine, with a fifteenth of a region, that lasted 14 s, and 99.7% were decided again by 16 s.
 Whether the time goes to starting, to compiling under load or to lost joins was not recorded. The tail is boxes: 0.6% had still not rejoined after 90 s. An undecided request is not a refused one, since real homes hold 32 s ahead and may turn to an origin; no drill of this size says how many would be.
 
-## Left to try
-
-- Count lost orders at the shard, or name only relays that have confirmed, except while a crowd arrives.
-- Let a viewer's greeting tell a box that its shard is dead. Boxes that moved took a median of 53 s.
-- Time a scheduler's start under load, and let it take joins before asks until it has boxes to give.
-
 ## Questions for a second cluster, written before the run
 
-One machine reproduced the wrong grants and the slow restart, and both have [fixes](lost-orders.md) [now](scheduler-restarts.md). It cannot say:
+One machine reproduced the wrong grants and the slow restart, and there are changes for [the one](lost-orders.md) and [the other](scheduler-restarts.md). It cannot say:
 
 1. Is any grant wrong among 95 million, over tunnels that lose datagrams?
 2. With 54 schedulers starting at once, each with 260,000 boxes, where does the time go, and when is service back?
 3. Does any request stay undecided after the kill, in the worst of 18 regions, now that boxes move while the survivors are busiest?
 
 The ledger's 60 machines are left out, since its code is unchanged and no question is about it. The generator has changed too, so two more regions run it against schedulers without the fixes.
+
+## The second run
+
+One run, on 142 machines, for 79 core-hours. Socket buffers were raised from 4 MiB to the manual's 32; whether the first run had that was not recorded. The two small regions had a control and an origin of their own, and printed a trace.
+**The fleet's build had a change that this run made us take out:** viewers sent a dead shard's boxes to the survivors. So for the kill, the two regions are nearer to the release. The release itself has not run at this size.
+
+| | 18 regions, with the changes | 2 regions, without |
+|---|--:|--:|
+| Boxes | 14,000,112 | 1,555,568 |
+| Scheduler cores, as for 18 regions (the mark is 16) | **36.9** | **30.9** |
+| Median ask; p99.9 before the kill, ms (the mark is 30) | 8; **70** | 9; **98** |
+| The generator's own p99.9 | 39 | 43 |
+| p99.9 after the kill | Over 1% of asks undecided | 186 |
+| Undecided after the kill (the mark is 0) | **156,004** of 96 million | **300** of 10.7 million |
+| Pools without sources when needed | 59,579 | 62 |
+| Median move of a dead shard's boxes, s | 19 | 47 |
+| Wrong grants | **0**, of over 92 million | 1, of over 10 million |
+| After the restart: the most undecided | 38% | 30% |
+| Back within a thousandth after, s | 13 regions: 36 to 69. **Five were not at 70,** when the run ended with 11% undecided. | 37; 48 |
+| Half the boxes had rejoined after, s | 30 | 22 |
+
+1. No grant was wrong.
+2. The restart is [not solved](scheduler-restarts.md#after-all-restart). Schedulers' machines collapse under the datagrams of their homes, and the worst region was at 91% undecided and rising after 60 s.
+3. [Moving boxes sooner made the kill worse](scheduler-restarts.md#after-a-third-die).
+
+Nothing was done about a shelf's two shards at one site, the stall of 190 ms, or the cost of a request.
