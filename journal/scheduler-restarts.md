@@ -22,16 +22,16 @@ We guessed that asks crowd out joins, or that joins are dear. We printed a shard
 |---|---|
 | 0 to 6 | Started. The catalogue of 20,000 titles took 3 s of that. |
 | 6 to 8 | Found a full socket. It has no floor of egress for 2 s, and the origin's grant waited in that queue, so it ignored boxes' hellos. |
-| 6 to 11 | Drafted its shelf plan, and searched 400 watchers twice for each poll, in code that was not yet compiled. Those were in 17 of 30 samples. It shed every ask. |
+| 6 to 11 | Drafted its shelf plan, and searched 400 watchers twice for each poll, in code that was not yet compiled. Those were in 16 of 31 samples. It shed every ask. |
 | 12 to 17 | Took up to 9,000 joins a second, many of them called by its own first answers, and shed most asks. |
 
 So joins crowd out asks. A shard that is behind now puts off its plan, and does not call boxes, which come at their next beat anyway. Watchers are searched only when one can have gone.
 Together, those brought the time from a shard's start until half of the asks were answered from 10 s to 6, and the most undecided from 21% to 17%. That is one run each, the earlier with the sampler on, and no change was timed alone. With 30,500 boxes they made no difference.
 
 **On the cluster they showed no gain, since the bottleneck there is the machine.** Schedulers were running after 5 to 19 s, with a median of 9. By then each machine was sent about 130,000 datagrams a second, and homes asked seven times as often as usual.
-From 15 to 35 s, most of those that we looked at were under 5% idle, with half of their time in the kernel or stolen, and lost a fifth to nearly all of what came. The tunnel's process runs on the same four cores.
+From 15 to 35 s, most of those that we looked at were under 5% idle, with half of their time in the kernel or stolen, and some lost nearly all that came. The tunnel's process runs on the same four cores.
 In the traced shard, which lacked these changes, the thread got 0.4 of a core and its queue stood at 0.8 s for 12 s. Boxes repeat a hello after 0.4 s, so it got over two for each join at first. Control's machine was about a tenth busy.
-Regions whose schedulers were all up within 9 s were back after 36 to 56 s. The five that were not back at 70 s each had one that took 11 s or more.
+Regions whose schedulers were all up within 10 s were back after 36 to 56 s. The five that were not back at 70 s each had one that took longer.
 
 Left to try, in this order:
 
@@ -55,9 +55,9 @@ Left to try, in this order:
 
 One machine showed only the gain. At full size, 260,000 boxes joined two survivors within about 20 s, while those carried half as much again. Fifteen of the 18 regions left over 1,000 requests undecided, where the two without it left 9 and 300.
 We had trusted that calling no boxes while behind would pace it. A shelf has a second shard, so a late move costs capacity for a minute, and an early one cost answers.
-The two regions without it were also among the six quickest after the restart. They lacked the restart's changes too, so the run cannot say whether either did harm there, or whether their machines were luckier.
+The two regions without it were also among the seven quickest after the restart. They lacked the restart's changes too, so the run cannot say whether either did harm there, or whether their machines were luckier.
 
-**A fifth to a quarter of asks are repeats, with or without it.** A home asks about once in 40 s and remembers a dead shard for 32, so for the 35 s after the kill about a third of first asks go to one. Those cost the survivors nothing. Only 5 to 6% of asks were answered after being given up.
+**A fifth to a quarter of asks are repeats, with or without it.** A home asks about once in 40 s and remembers a dead shard for 32, so for the 35 s after the kill about a third of first asks go to one. Those cost the survivors nothing. Under 6% of asks were answered after being given up.
 
 **The mark of no undecided request is missed wherever datagrams are lost.** Without loss, 204,000 boxes on one machine had none, with the earlier generator. With 1%, a home that tries the dead shard and loses its ask to the other waits 2 s for its allowance, and may try the dead one again.
 It asks 12 s ahead, so none of those 98 was a run that was needed. We did not loosen the allowance to meet the mark, since it is what protects a shard that is behind.

@@ -47,9 +47,11 @@ class BehindShardTest {
         Catalog next = Stage.film(Shelf.RUN);
         List<String> calls = new ArrayList<>();
         stage.catalog = (Catalog) Proxy.newProxyInstance(
-                Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (self, method, arguments) -> {
+                Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, method, arguments) -> {
                     calls.add(method.getName());
-                    return method.getName().equals("equals") ? self == arguments[0] : method.invoke(next, arguments);
+                    return method.getName().equals("equals")
+                            ? Proxy.isProxyClass(arguments[0].getClass())
+                            : method.invoke(next, arguments);
                 });
         stage.runMs(500);
         assertThat(calls).doesNotContain("title");
