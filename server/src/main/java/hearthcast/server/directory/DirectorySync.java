@@ -479,6 +479,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
             return desk.exchange(report.tallies(), get(), Loop.nowUs());
         };
         supply.serveReports(listener, Played.ROUTE, Played.MAX_REPORT_BYTES, request -> {
+            if (current() == null) {
+                throw new IOException("this server has no directory yet");
+            }
             Played.Report report = request.json(Played.Report.class);
             Played.checkSeal(report, request.body(), request.number("seal"), get());
             Played.Tally tally = hearing.hear(report, Addresses.ofSender(request.caller()));

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hearthcast.client.HomeHost;
+import hearthcast.client.admin.AdminClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Played;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.common.io.Json;
 import hearthcast.common.process.Resources;
 import hearthcast.core.Home;
+import hearthcast.protocol.auth.Credentials;
 import hearthcast.server.control.TestCluster;
 import hearthcast.server.control.TestCluster.Follower;
 import hearthcast.server.scheduler.SchedulerProcess;
@@ -23,10 +27,12 @@ import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +63,21 @@ class DirectorySyncTest {
     @AfterEach
     void stop() {
         running.close();
+    }
+
+    @Test
+    void aSchedulerWithNoDirectoryYetPutsAHomesReportOff() throws Exception {
+        Credentials home = cluster.control().listing().keyring().credentials(1);
+        byte[] report = Json.MAPPER.writeValueAsBytes(Map.of(
+                "home", home.id(), "epoch", home.epoch(), "number", 1, "counts", Map.of(), "editions", List.of()));
+        cluster.stopControl();
+        running.add(cluster.begin(scheduler));
+        AdminClient client = running.add(AdminClient.operator(dir));
+        URI uri = URI.create("http://" + scheduler.hostAndPort() + Played.path(home, report));
+
+        assertThatThrownBy(() -> client.send(uri, "POST", report, Played.MAX_REPORT_BYTES))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("this server has no directory yet");
     }
 
     @Test
