@@ -25,8 +25,8 @@ We guessed that asks crowd out joins, or that joins are dear. We printed a shard
 | 6 to 11 | Drafted its shelf plan, and searched 400 watchers twice for each poll, in code that was not yet compiled. Those were in 16 of 31 samples. It shed every ask. |
 | 12 to 17 | Took up to 9,000 joins a second, many of them called by its own first answers, and shed most asks. |
 
-So joins crowd out asks. A shard that is behind now puts off its plan, and does not call boxes, which come at their next beat anyway. Watchers are searched only when one can have gone.
-Together, those brought the time from a shard's start until half of the asks were answered from 10 s to 6, and the most undecided from 21% to 17%. That is one run each, the earlier with the sampler on, and no change was timed alone. With 30,500 boxes they made no difference.
+So joins crowd out asks. A shard that is behind now puts off its plan, and watchers are searched only when one can have gone. A third change, since [taken out](#calling-no-boxes-while-behind), had such a shard call no boxes.
+The three together brought the time from a shard's start until half of the asks were answered from 10 s to 6, and the most undecided from 21% to 17%. That is one run each, the earlier with the sampler on, and no change was timed alone. With 30,500 boxes they made no difference.
 
 **On the cluster they showed no gain, since the bottleneck there is the machine.** Schedulers were running after 5 to 19 s, with a median of 9. By then each machine was sent about 130,000 datagrams a second, and homes asked seven times as often as usual.
 From 15 to 35 s, most of those that we looked at were under 5% idle, with half of their time in the kernel or stolen, and some lost nearly all that came. The tunnel's process runs on the same four cores.
@@ -38,6 +38,14 @@ Left to try, in this order:
 - Start sooner, since every second adds 1.5% of all viewers to the flood. The catalogue's pages are parsed one by one, and schedulers have no class archive.
 - Have a box that has just been told that it is unknown wait longer between hellos, and stay with its own shard.
 - Open a scheduler's port to a part of its homes at a time, in the kernel.
+
+### Calling no boxes while behind
+
+With this change, `RandomTrialTest` failed on seed 289, on two bases: 3 of the last 18 requests were downgraded, where 2 may be. Undoing each of our changes alone showed that only this one alters that run.
+It acts in a shard's first 25 s, and the downgrades came 90 s later, so it only led to other draws. That world has a deadline of 3 s, no reading ahead, segments that take 2 s, and a fifth of its boxes faulty. It downgrades 14 of 98 requests with the change, and 13 without.
+In all three, a faulty box was among the first sources. We did not trace the viewers' choices further.
+
+We took the change out, since it had no gain of its own on record, and acted in fleets of 36 boxes, which it was not meant for. **The seed passes again because its draws are as before, and not because viewers do better.** Such a world can still fail by chance.
 
 ## After a third die
 

@@ -64,7 +64,7 @@ The ledger's 60 machines are left out, since its code is unchanged and no questi
 ## The second run
 
 One run, on 142 machines, for 79 core-hours. Socket buffers were raised from 4 MiB to the manual's 32; whether the first run had that was not recorded. The two small regions had a control and an origin of their own, and printed a trace.
-**The fleet's build had a change that this run made us take out:** viewers sent a dead shard's boxes to the survivors. So for the kill, the two regions are nearer to the release. The release itself has not run at this size.
+**The fleet's build had a change that this run made us take out:** viewers sent a dead shard's boxes to the survivors. Another, for the restart, [went later](scheduler-restarts.md#calling-no-boxes-while-behind). So for the kill, the two regions are nearer to the release. The release itself has not run at this size.
 
 | | 18 regions, with the changes | 2 regions, without |
 |---|--:|--:|

@@ -1,6 +1,5 @@
 package hearthcast.core;
 
-import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +7,6 @@ import hearthcast.core.catalog.Catalog;
 import hearthcast.core.catalog.Shelf;
 import hearthcast.core.scheduler.Shard;
 import hearthcast.protocol.Batch;
-import hearthcast.protocol.message.AnswerDecoder;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,19 +21,6 @@ class BehindShardTest {
         public DirectBuffer datagram(int index) {
             throw new IndexOutOfBoundsException(index);
         }
-    }
-
-    @Test
-    void aNewShardCallsItsBoxesOnlyWhileItKeepsUp() {
-        Stage stage = new Stage(SHARD_A);
-        Shard shard = stage.shard(SHARD_A);
-        shard.expect(new Queued(0, 500));
-        stage.runMs(500);
-        shard.expect(new Queued(0, 0));
-        assertThat(callsBoxes(stage)).isFalse();
-
-        stage.runMs(2_000);
-        assertThat(callsBoxes(stage)).isTrue();
     }
 
     @Test
@@ -59,14 +44,5 @@ class BehindShardTest {
         shard.expect(new Queued(0, 0));
         stage.runMs(2_000);
         assertThat(calls).contains("title");
-    }
-
-    private static boolean callsBoxes(Stage stage) {
-        new Puppet(stage, 50 + stage.sent(AnswerDecoder.TEMPLATE_ID).size()).list(SEGMENT, _ -> {});
-        return stage.sent(AnswerDecoder.TEMPLATE_ID)
-                .getLast()
-                .read(new AnswerDecoder())
-                .flags()
-                .young();
     }
 }
