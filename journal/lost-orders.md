@@ -20,7 +20,7 @@ On a `Stage`, 60 viewers join a channel that has no relays yet. These are their 
 | Name only relays that have confirmed | Not built. A channel's first viewers and each home that needs a relay of its own would wait for two more round trips, or go to the origin. |
 | Have every order confirmed, and repeat it on a timer | Not built. It adds a datagram for each order, and most are given while a crowd has the shard congested. |
 | A box that is granted what it lacks beats at once, and the shard drops the copy | That ends the phantom within two seconds, but a refusal and a loss look alike, and the tree is built again on other boxes. |
-| **The same, and each beat has the stamp of the last order heard** | Kept. The shard repeats what was not heard, three times at most. It costs 8 bytes a beat, and no datagram while nothing is lost. |
+| **The same, and each beat has the stamp of the last order heard** | Kept. The shard repeats what was not heard, three times at most. It costs 8 bytes a beat. Without loss, it adds a datagram only for a grant on a copy that has just been dropped, or a beat that crosses an order. |
 
 **Our first build left 1 of the 25.** It took any later order or fill for proof that earlier ones had come. Now only the same stamp or a listed copy is. A test shows that gap, but we did not trace that one grant to it. The next lossy run had 0.
 

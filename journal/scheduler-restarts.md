@@ -45,7 +45,7 @@ With this change, `RandomTrialTest` failed on seed 289, on two bases: 3 of the l
 It acts in a shard's first 25 s, and the downgrades came 90 s later, so it only led to other draws. That world has a deadline of 3 s, no reading ahead, segments that take 2 s, and a fifth of its boxes faulty. It downgrades 14 of 98 requests with the change, and 13 without.
 In all three, a faulty box was among the first sources. We did not trace the viewers' choices further.
 
-We took the change out, since it had no gain of its own on record, and acted in fleets of 36 boxes, which it was not meant for. **The seed passes again because its draws are as before, and not because viewers do better.** Such a world can still fail by chance.
+We took the change out, since it had no gain of its own on record, and acted in fleets of 36 boxes, which it was not meant for. **The seed passes again because its draws are as before, and not because viewers do better.** Such a world can still fail by chance. All 300 seeds passed without it.
 
 ## After a third die
 
