@@ -14,6 +14,8 @@
 | Sorting by id | Ids can go down after a restore, and a segment that was sent again would come last. |
 | Every number between the first and the last | A hole that a dead publisher owed would be the same freeze. Holes are listed only if files have grown, since a rest has no name. |
 
+**A slip.** At first the index came through the public `fetchNewest`, so it counted as played: 512 MB were reported for 502 given.
+
 **Left.** What lies on the asset track is not listed: a lost segment that its own publisher sent again, for one. Nor is the rest of an edition's last file, since no index says which edition has it.
 
 **Tests.** `LibraryTakeoverTest`, on real servers, failed while every key had the newest id. `LiveOrderTest` has pages, standbys and the cases above.

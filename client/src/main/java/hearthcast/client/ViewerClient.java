@@ -113,8 +113,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
 
     @Override
     public CompletableFuture<Fetched> fetchNewest(long from, Duration deadline) {
-        long askedNs = System.nanoTime();
-        return counted(ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline)));
+        return counted(newest(from, deadline));
     }
 
     /**
@@ -138,7 +137,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         editions.forEach(edition -> given.put(edition.id(), ids.give(edition).id()));
         Fetched index;
         try {
-            index = fetchNewest(SegmentKey.of(ids.give(newest).id(), TrackLayout.INDEX_TRACK, 0), deadline)
+            index = newest(SegmentKey.of(ids.give(newest).id(), TrackLayout.INDEX_TRACK, 0), deadline)
                     .get();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
@@ -207,6 +206,11 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
         backstop.close();
         loop.closeWithin(CALLBACK_WAIT_US);
         folder.close();
+    }
+
+    private CompletableFuture<Fetched> newest(long from, Duration deadline) {
+        long askedNs = System.nanoTime();
+        return ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline));
     }
 
     /** What the application is given counts as played. */

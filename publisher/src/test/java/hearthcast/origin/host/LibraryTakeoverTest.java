@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.RefusedException;
 import hearthcast.client.ViewerClient;
+import hearthcast.client.admin.ServerStatus;
+import hearthcast.client.directory.Played;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.channel.LiveChannel;
@@ -58,6 +60,29 @@ class LibraryTakeoverTest {
             }
             assertThat(SegmentKey.title(after.getLast())).isNotEqualTo(old.id());
         }
+    }
+
+    @Test
+    void onlyWhatTheApplicationIsGivenCountsAsPlayed() throws Exception {
+        Files.createDirectory(folder.resolve("tv"));
+        append("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        encode(0, 4);
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control);
+                ViewerClient app = connect(cluster, "app")) {
+            LiveChannel channel = publisher(destination);
+            assertThat(play(app, order(app, find(app, channel), channel, 4))).hasSize(4);
+
+            int given = 4 * "\0video 0".length();
+            eventually("it has reported", () -> playedBytes(cluster) >= given);
+            assertThat(playedBytes(cluster)).isEqualTo(given);
+        }
+    }
+
+    private static long playedBytes(TwoOrigins cluster) throws IOException {
+        return (long) cluster.admin
+                .get(cluster.scheduler, "/status", ServerStatus.class)
+                .sum(Played.BYTES);
     }
 
     private Title find(ViewerClient app, LiveChannel publisher) throws Exception {
