@@ -22,12 +22,15 @@ Only the last was built.
 [The audit](pages.md#a-standing-audit) finds what is missing, and asks the encoder first. `Recall` asks for the rest, three at a time, in the order of play. `BoxCopies` enrols a viewer in a region when it first has to ask there, and tries each region in turn.
 A content must bear the publisher's signature for its key, and match the index's checksum. It then goes back as one from the encoder would.
 
-A busy box looks like none, so a segment is asked for after three audits. Only a segment that comes back counts as headway, so boxes that have nothing hold the end up no longer than a silent encoder does.
+A box that is busy or out of reach looks like none, so a segment is asked for after its audits 1, 2, 4 and 8, then after every 16th, and once more before the end.
+At first it got three tries, which a minute without control or schedulers used up. Counting only tries that reached a box was not built: a viewer cannot tell which did.
+Only a segment that comes back counts as headway, so boxes that have nothing hold the end up no longer than a silent encoder does.
 
 ## Checks
 
 Seven cases in `LostPastTest` failed without it. In `lost_disks_take_what_boxes_have`, on real processes, three boxes held an event's first 16 segments, the encoder deleted those, and both origins were emptied.
 Before, the origins were still unhealthy after 120 s. Now the recording had all 125 moments with every box killed. That is one run each, in one region.
+Three more cases, with boxes that return after 2 or 12 minutes or just before the end, failed with three tries. They are in virtual time only.
 
 ## What is left
 

@@ -163,7 +163,7 @@ class LostPastTest extends ChannelStage {
     }
 
     @Test
-    void boxesThatWereBusyAreAskedAgainButNotForEver() throws Exception {
+    void boxesThatWereBusyAreAskedAgainButLessAndLessOften() throws Exception {
         Map<Long, byte[]> held = loseWhatTheEncoderHasDeleted();
         long gone = SegmentKey.of(0, TrackLayout.FIRST_MEDIA_TRACK, 1);
         Map<Long, Integer> asks = new HashMap<>();
@@ -176,6 +176,34 @@ class LostPastTest extends ChannelStage {
                 .filteredOn(key -> !cluster.stored.containsKey(key))
                 .containsExactly(gone);
         assertThat(asks).containsOnlyKeys(held.keySet()).containsEntry(gone, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {60, 350})
+    void boxesThatWereLongOutOfReachAreStillAsked(long awaySegments) throws Exception {
+        Map<Long, byte[]> held = loseWhatTheEncoderHasDeleted();
+        cluster.boxes = _ -> CompletableFuture.completedFuture(null);
+        pass(awaySegments * SEGMENT_MS);
+        cluster.boxes = key -> CompletableFuture.completedFuture(held.get(key));
+
+        pass(340_000);
+
+        assertThat(played()).isEqualTo(moments("a", 0, 10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOnceMoreBeforeTheEndWhichTheyCannotHoldUp(boolean hang) throws Exception {
+        Map<Long, byte[]> held = loseWhatTheEncoderHasDeleted();
+        cluster.boxes = _ -> CompletableFuture.completedFuture(null);
+        air(10, 55);
+        cluster.boxes = key -> hang ? new CompletableFuture<>() : CompletableFuture.completedFuture(held.get(key));
+
+        encoder.end(HIGH, LOW);
+        pass(20_000);
+
+        assertThat(states.values()).containsOnly(State.ENDED);
+        assertThat(held.keySet()).allMatch(key -> cluster.stored.containsKey(key) != hang);
     }
 
     /** What is guaranteed where no copy is left: nothing takes its place, the rest ends in time, and the operator is told. */

@@ -106,6 +106,7 @@ final class Mending {
         audit = new FutureTask<>(() -> audit(store, last));
         audit.run();
         heed(audit, nowMs);
+        recall.beforeEnd();
         isUnaudited = false;
         auditMs = Long.MAX_VALUE;
     }

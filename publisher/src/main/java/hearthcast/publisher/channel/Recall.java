@@ -6,16 +6,20 @@ import hearthcast.publisher.upload.EditionStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The part of {@link Mending} that asks boxes for what neither origins nor the encoder have. A box that is busy looks like none, so
- * each segment is asked for after several audits. See journal/recall.md. For one thread at a time.
+ * The part of {@link Mending} that asks boxes for what neither origins nor the encoder have. A box that is busy or out of reach
+ * looks like none, so it never gives a segment up, and only asks less often. See journal/recall.md. For one thread at a time.
  */
 final class Recall {
-    private static final int TRIES = 3;
+    /** In audits: some five minutes, where boxes keep a segment for thirty. */
+    private static final int LONGEST_PAUSE = 16;
 
     /** As many as a viewer works on at once in one rendition. */
     private static final int AT_ONCE = 3;
@@ -23,7 +27,10 @@ final class Recall {
     private final LiveTitle title;
     private final Deque<Long> unasked = new ArrayDeque<>();
     private final Map<Long, CompletableFuture<Optional<byte[]>>> asked = new HashMap<>();
-    private final Map<Long, Integer> tries = new HashMap<>();
+
+    /** By key, how many audits have found it lost while no pass was under way. */
+    private final Map<Long, Integer> audits = new HashMap<>();
+
     private Map<Integer, Long> newest = Map.of();
 
     Recall(LiveTitle title) {
@@ -38,18 +45,28 @@ final class Recall {
     void onAudit(Map<Integer, Long> newestByRendition) {
         newest = newestByRendition;
         if (!isBusy()) {
-            tries.keySet().removeIf(key -> !title.files.boxesMayRestore(key));
-            title.files.lostKeys().stream()
-                    .filter(key -> title.files.boxesMayRestore(key) && tries.getOrDefault(key, 0) < TRIES)
-                    .sorted()
-                    .forEach(unasked::add);
+            audits.keySet().removeIf(key -> !title.files.boxesMayRestore(key));
+            for (long key : wanted()) {
+                int nth = audits.merge(key, 1, Integer::sum);
+                if (Integer.bitCount(nth) == 1 || nth % LONGEST_PAUSE == 0) {
+                    unasked.add(key);
+                }
+            }
         }
+    }
+
+    /** All that is still lost is asked for once more, after what the pass under way has left. */
+    void beforeEnd() {
+        Set<Long> due = new HashSet<>(unasked);
+        wanted().stream()
+                .filter(key -> !due.contains(key) && !asked.containsKey(key))
+                .forEach(unasked::add);
     }
 
     void reset() {
         unasked.clear();
         asked.clear();
-        tries.clear();
+        audits.clear();
     }
 
     boolean isBusy() {
@@ -62,11 +79,17 @@ final class Recall {
             while (asked.size() < AT_ONCE && !unasked.isEmpty()) {
                 long key = unasked.removeFirst();
                 if (title.files.boxesMayRestore(key)) {
-                    tries.merge(key, 1, Integer::sum);
                     asked.put(key, store.recall(key, newest.getOrDefault(SegmentKey.rendition(key), key)));
                 }
             }
         } while (asked.entrySet().removeIf(one -> isTaken(one.getKey(), one.getValue(), hasRoom)));
+    }
+
+    private List<Long> wanted() {
+        return title.files.lostKeys().stream()
+                .filter(title.files::boxesMayRestore)
+                .sorted()
+                .toList();
     }
 
     private boolean isTaken(long key, CompletableFuture<Optional<byte[]>> answer, boolean hasRoom) {
