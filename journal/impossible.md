@@ -59,7 +59,7 @@ It was not narrowed further. Two more rules were weighed:
 **Narrowed:** `liveOrder` lists the late rest after its file, so an application that comes later gets the file whole. A standby now stays as far behind as its predecessor had learnt to; each takeover used to lose up to three more ends.
 A plain start still begins at the edge, or a channel whose packager has been mended would be late for good.
 **Left:** an application that has passed the file when it grows. Until then the file equals a finished one, and any wait can be outlasted.
-The list also goes by the index's head. So it lacks a rest that has been paged, and a late one that a gap or an earlier rest's own number follows. That is an open bug, with its test in `LiveOrderTest`: the index could mark rests, which was not built.
+The list [goes by the file's own pieces](bugs/library_freezes_after_takeover.md), in pages too, so it has every rest that gateways have.
 **Guaranteed:** gateways serve it whole from then on, a rest never lands among later segments, and the publisher names the file (`StandbyTest`, from `aFileThatGrowsAfterTheNextWasTaken...` on).
 
 ### An origin that no backup lists

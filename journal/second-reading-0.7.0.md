@@ -130,7 +130,7 @@ It found no loss of stored data, no wrong bytes and no break with 0.6.0: no mess
 |---|---|
 | A box could rest until its next term, if an answered call fell due during a second one | Fixed, with `RollCallTest` |
 | `Recall` spends its three tries even while control or the schedulers are away, and then never asks the boxes that have a segment | Fixed, with `LostPastTest`: it [backs off](recall.md#how-it-goes), and asks once more before the end. |
-| `liveOrder` lacks a grown file's end once that is paged, which was filed as impossible | **A known issue.** Its test has a second growth, and none has the paged case. |
+| `liveOrder` lacks a grown file's end once that is paged, which was filed as impossible | Fixed, with the paged case in `LiveOrderTest`. The test of a second growth had failed for another reason: its publisher never saw that growth. Nobody has read its replacement. |
 | "For any such bytes there is a key" was false, by counting | The argument on ciphertext was corrected, and holds. So does that on an unlisted origin. |
 | Wrong guesses: a box whose clock stood still rests for long; a replica is blamed after a short cut | A prompt answer prevents the rest, and complaints count only from when the judge has seen the replica at work. |
 

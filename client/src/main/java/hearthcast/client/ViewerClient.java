@@ -5,6 +5,8 @@ import hearthcast.client.cluster.JoinFile;
 import hearthcast.client.directory.Excerpt;
 import hearthcast.client.directory.Played;
 import hearthcast.client.index.LiveOrder;
+import hearthcast.client.index.Pages;
+import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.common.process.FolderLock;
@@ -26,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,9 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     private final HomeHost host;
     private final GivenIds ids;
     private final Backstop backstop;
+
+    /** By title's name and key, those pages of its last index that {@link #liveOrder} has needed. */
+    private final Map<String, Map<Long, byte[]>> keptPages = new ConcurrentHashMap<>();
 
     private ViewerClient(Resources resources, JoinFile join, Path dataDir, @Nullable String region) throws IOException {
         resources.add(folder).add(FolderLock.take(dataDir));
@@ -119,6 +126,7 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     /**
      * The keys of all that a live track offers now, in playing order, each under the edition that has it. It follows the
      * title's programme through takeovers. Blocks to look the title up, and then for at most the deadline to fetch its index.
+     * Pages of that are kept, so a call that is refused for want of time leaves less to the next.
      *
      * @throws RefusedException if either is refused
      * @throws IOException if the index cannot be read
@@ -135,20 +143,28 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
                 .orElseThrow(HomeHost::unknownTitle);
         Map<Integer, Integer> given = new LinkedHashMap<>();
         editions.forEach(edition -> given.put(edition.id(), ids.give(edition).id()));
-        Fetched index;
-        try {
-            index = newest(SegmentKey.of(ids.give(newest).id(), TrackLayout.INDEX_TRACK, 0), deadline)
-                    .get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
-        }
+        int listedBy = ids.give(newest).id();
+        long askedNs = System.nanoTime();
+        TitleIndex index =
+                TitleIndex.fromBytes(await(newest(SegmentKey.of(listedBy, TrackLayout.INDEX_TRACK, 0), deadline)));
+        Map<Long, byte[]> pages = keptPages.computeIfAbsent(title.name(), _ -> new ConcurrentHashMap<>());
+        pages.keySet()
+                .retainAll(
+                        index.pages().pieces().map(page -> page.key(listedBy)).collect(Collectors.toSet()));
+        LiveOrder.PageReader reader = page -> {
+            byte[] content = pages.get(page.key(listedBy));
+            if (content == null || !page.matches(content)) {
+                content = fetchPage(page, listedBy, askedNs, deadline);
+                pages.put(page.key(listedBy), content);
+            }
+            return content;
+        };
         List<Long> order = new ArrayList<>();
         Map<Integer, Long> edges = new HashMap<>();
-        for (long key :
-                LiveOrder.of(TitleIndex.fromBytes(index.content()), newest.id(), track, List.copyOf(given.keySet()))) {
+        for (long key : LiveOrder.of(index, newest.id(), track, List.copyOf(given.keySet()), reader)) {
             int id = Objects.requireNonNull(given.get(SegmentKey.title(key)));
             order.add(SegmentKey.of(id, SegmentKey.track(key), SegmentKey.sequence(key)));
-            edges.put(SegmentKey.rendition(order.getLast()), order.getLast());
+            edges.merge(SegmentKey.rendition(order.getLast()), order.getLast(), Math::max);
         }
         edges.values().forEach(this::onPublished);
         return Collections.unmodifiableList(order);
@@ -211,6 +227,26 @@ public final class ViewerClient implements SegmentFetcher, AutoCloseable {
     private CompletableFuture<Fetched> newest(long from, Duration deadline) {
         long askedNs = System.nanoTime();
         return ids.fetch(from, key -> backstop.guard(host.fetchNewest(key, deadline), askedNs, deadline));
+    }
+
+    private byte[] fetchPage(Piece page, int listedBy, long askedNs, Duration deadline)
+            throws IOException, InterruptedException {
+        onPublished(page.key(listedBy) + Pages.FOLLOWED_BY);
+        byte[] content = await(ids.fetch(
+                page.key(listedBy), key -> backstop.guard(host.fetch(key, deadline, true, false), askedNs, deadline)));
+        if (!page.matches(content)) {
+            throw new IOException(
+                    "page " + SegmentKey.format(page.key(listedBy)) + " is not the one that the index named");
+        }
+        return content;
+    }
+
+    private static byte[] await(CompletableFuture<Fetched> request) throws InterruptedException {
+        try {
+            return request.get().content();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
     }
 
     /** What the application is given counts as played. */

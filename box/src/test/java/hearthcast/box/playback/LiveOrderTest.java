@@ -125,14 +125,16 @@ class LiveOrderTest extends EventStage {
     }
 
     @Test
-    @ExpectedToFail(value = "no index says how much a rest's own number holds", withExceptions = AssertionError.class)
     void andWhatItGainedLateAfterThat() throws Exception {
         airAFileThatGrows();
         airTheNext();
         encoder.write("0.ts", "video 0+!");
+        encoder.write("2.ts", "video 2");
+        list(3, "");
         pass(4_000);
 
-        assertThat(String.join("", played())).isEqualTo("video 0+!video 1");
+        assertThat(cluster.text("tv/0.ts")).isEqualTo("video 0+!");
+        assertThat(String.join("", played())).isEqualTo("video 0+!video 1video 2");
     }
 
     @Test
@@ -145,20 +147,72 @@ class LiveOrderTest extends EventStage {
     }
 
     @Test
-    @ExpectedToFail(value = "it goes on the asset track", withExceptions = AssertionError.class)
-    void whatItsOwnPublisherSendsAgainInANewEditionIsListed() throws Exception {
+    void andWhatItGainedBeforeItWasPaged() throws Exception {
+        for (int n = 0; n < 1300; n++) {
+            encoder.write(n + ".ts", "video " + n);
+        }
+        list(800, "");
+        start(encoder, "v.m3u8", false);
+        passSeconds(30);
+        encoder.write("798.ts", "video 798+");
+        list(801, "");
+        pass(4_000);
+        list(1300, "");
+        passSeconds(60);
+
+        long grown = SegmentKey.of(0, FIRST_MEDIA_TRACK, 798);
+        assertThat(newestIndex().pages().files()).anyMatch(page -> page.has(grown));
+        assertThat(played()).hasSize(1301).containsSequence("video 798", "+", "video 799");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "top.m3u8, 2, 8, 0",
+        "top.m3u8, 0, 8, 0",
+        "top.mpd, 2, 8, 0",
+        "top.mpd, 0, 8, 0",
+        "top.m3u8 top.mpd, 2, 8, 0",
+        "top.m3u8, 2, 50, 9000"
+    })
+    void whatItsOwnPublisherSendsAgainInANewEditionIsListed(String manifests, int lost, int until, int tagChars)
+            throws Exception {
         encoder.window = 100;
-        LiveChannel channel = start(encoder, "top.m3u8", false);
+        encoder.tags = tagChars == 0 ? "" : "#EXT-X-VENDOR:" + "x".repeat(tagChars) + "\n";
+        sendAgainInANewEdition(manifests, lost);
+        encodeFrom(7, until);
+
+        assertThat(newestIndex().pages().texts().isEmpty()).isEqualTo(tagChars == 0);
+        assertThat(played()).isEqualTo(moments("a 900 ", 0, until));
+    }
+
+    @Test
+    void andStaysListedOnceItHasLeftAnMpd() throws Exception {
+        assertListedBehindTheWindow("top.mpd");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only its playlist gave it a place", withExceptions = AssertionError.class)
+    void orAPlaylist() throws Exception {
+        assertListedBehindTheWindow("top.m3u8");
+    }
+
+    private void assertListedBehindTheWindow(String manifest) throws Exception {
+        encoder.window = 8;
+        sendAgainInANewEdition(manifest, 2);
+        encodeFrom(7, 20);
+
+        assertThat(played()).isEqualTo(moments("a 900 ", 0, 20));
+    }
+
+    private void sendAgainInANewEdition(String manifests, int lost) throws IOException {
+        LiveChannel channel = start(encoder, manifests, false);
         encodeFrom(0, 6);
-        cluster.stored.remove(SegmentKey.of(0, FIRST_MEDIA_TRACK, 2));
+        cluster.stored.remove(SegmentKey.of(0, FIRST_MEDIA_TRACK, lost));
         cluster.crashedUnder = 0;
         encoder.segment(6, HIGH, LOW);
         for (long untilMs = nowMs + 7_000; nowMs < untilMs; nowMs += STEP_MS) {
             var _ = catchThrowableOfType(TermUnknown.class, () -> channel.poll(nowMs));
         }
-        encodeFrom(7, 8);
-
-        assertThat(played()).isEqualTo(moments("a 900 ", 0, 8));
     }
 
     private void airAFileThatGrows() throws IOException {
@@ -197,13 +251,14 @@ class LiveOrderTest extends EventStage {
         return TitleIndex.fromBytes(cluster.stored.floorEntry(last).getValue());
     }
 
-    private List<Long> order() throws IOException {
+    private List<Long> order() throws Exception {
         List<Integer> editions =
                 cluster.editionsOf("tv").stream().map(Title::id).toList();
-        return LiveOrder.of(newestIndex(), cluster.current("tv").id(), FIRST_MEDIA_TRACK, editions);
+        int id = cluster.current("tv").id();
+        return LiveOrder.of(newestIndex(), id, FIRST_MEDIA_TRACK, editions, page -> cluster.stored.get(page.key(id)));
     }
 
-    private List<String> played() throws IOException {
+    private List<String> played() throws Exception {
         return order().stream()
                 .map(key -> new String(cluster.stored.get(key), UTF_8))
                 .toList();

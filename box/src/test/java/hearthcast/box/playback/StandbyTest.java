@@ -442,7 +442,7 @@ class StandbyTest extends ChannelStage {
         grow("900-1.m4s");
         encodeFrom(growsSoonToo ? 4 : 3, 8);
 
-        assertThat(LiveOrder.of(index(), 0, 2, List.of(0)).stream()
+        assertThat(LiveOrder.of(index(), 0, 2, List.of(0), page -> cluster.stored.get(page.key(0))).stream()
                         .map(key -> new String(cluster.stored.get(key), UTF_8))
                         .collect(Collectors.joining()))
                 .startsWith("a 900 0a 900 1+" + (growsSoonToo ? "+" : "") + "a 900 2a 900 3");

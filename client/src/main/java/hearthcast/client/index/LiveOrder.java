@@ -1,17 +1,55 @@
 package hearthcast.client.index;
 
+import hearthcast.client.index.Pages.FilePage;
+import hearthcast.client.index.Pages.TextPage;
 import hearthcast.core.catalog.SegmentKey;
+import java.io.IOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** The segments that a live index offers on a track, as they are played. Its head has their keys, so no page is fetched. */
+/**
+ * The segments that a live index offers on a track, as they are played. Its head has their keys. What a file gained, or what was sent
+ * again, may lie on the asset track, where only its file or manifest gives it a place. Pages are read only if files lie there.
+ */
 public final class LiveOrder {
-    private LiveOrder() {}
+    /** A live MPD's segment, by its period, track and time. */
+    private static final Pattern TIMED =
+            Pattern.compile(TrackLayout.LIVE_MPD_FOLDER + "([0-9]{1,18})/([0-9]{1,4})/([0-9]{1,18})\\.\\w+");
+
+    private static final Pattern VERSION = Pattern.compile("[?&]" + TrackLayout.VERSION_PARAMETER + "=([0-9]+)");
+
+    /** Gives a page's content. */
+    public interface PageReader {
+        byte[] read(Piece page) throws IOException, InterruptedException;
+    }
+
+    private final int listedBy;
+    private final int track;
+
+    /** By name, then offset. */
+    private final Map<String, NavigableMap<Long, Piece>> files = new HashMap<>();
+
+    /** By the key of a segment on the track, the pieces that are played with it. */
+    private final Map<Long, List<Piece>> places = new HashMap<>();
+
+    private final Set<Long> placedAssets = new HashSet<>();
+
+    private LiveOrder(int listedBy, int track) {
+        this.listedBy = listedBy;
+        this.track = track;
+    }
 
     /**
      * Each key names the edition that has its segment.
@@ -19,7 +57,33 @@ public final class LiveOrder {
      * @param listedBy the edition whose index this is
      * @param editions those that can be fetched from, in the order of their publication
      */
-    public static List<Long> of(TitleIndex index, int listedBy, int track, List<Integer> editions) {
+    public static List<Long> of(TitleIndex index, int listedBy, int track, List<Integer> editions, PageReader pages)
+            throws IOException, InterruptedException {
+        List<Long> numbered = numbered(index, listedBy, track, editions);
+        if (index.files().values().stream().flatMap(List::stream).noneMatch(LiveOrder::isAsset)
+                && index.pages().files().stream().noneMatch(page -> isOn(page, TrackLayout.ASSET_TRACK))) {
+            return numbered;
+        }
+        LiveOrder order = new LiveOrder(listedBy, track);
+        order.placeAll(index, pages);
+        List<Piece> played = new ArrayList<>();
+        for (long key : numbered) {
+            for (Piece piece : order.places.getOrDefault(key, List.of())) {
+                dropRests(played, -piece.offset());
+                played.add(piece);
+            }
+        }
+        if (!index.hasEnded()) {
+            // They may yet lead the next segment.
+            dropRests(played, Integer.MAX_VALUE);
+        }
+        return played.stream()
+                .map(piece -> piece.key(listedBy))
+                .filter(key -> editions.contains(SegmentKey.title(key)))
+                .toList();
+    }
+
+    private static List<Long> numbered(TitleIndex index, int listedBy, int track, List<Integer> editions) {
         Map<Integer, NavigableMap<Integer, Long>> byEdition = new HashMap<>();
         index.keys(listedBy)
                 .filter(key -> SegmentKey.track(key) == track)
@@ -39,7 +103,7 @@ public final class LiveOrder {
             }
         }
         order.addAll(numbered.values());
-        return hasGrownFiles(index) ? withLateRests(withRests(order), index, listedBy) : List.copyOf(order);
+        return List.copyOf(order);
     }
 
     /** An edition may also fill holes behind the edge. One that began out of sight of the earlier ones has numbers of its own. */
@@ -48,48 +112,135 @@ public final class LiveOrder {
                 || (own.lastKey() > earlier.lastKey() && Collections.disjoint(own.keySet(), earlier.keySet()));
     }
 
-    private static boolean hasGrownFiles(TitleIndex index) {
-        return index.files().values().stream()
-                .flatMap(List::stream)
-                .anyMatch(piece -> piece.track() == TrackLayout.ASSET_TRACK && piece.offset() > 0);
+    /** Drops the first so many bytes of what the last file gained, since the next segment begins with a copy of them. */
+    private static void dropRests(List<Piece> played, long bytes) {
+        int from = played.size();
+        while (bytes > 0
+                && from > 0
+                && isAsset(played.get(from - 1))
+                && played.get(from - 1).offset() > 0) {
+            from--;
+        }
+        if (from < played.size()) {
+            long until = played.get(from).offset() + bytes;
+            played.subList(from, played.size()).removeIf(rest -> rest.offset() < until);
+        }
     }
 
-    /** All that a file gained is on the asset track too. That copy is listed unless a number of its own follows, or it leads the next file. */
-    private static List<Long> withLateRests(List<Long> listed, TitleIndex index, int listedBy) {
-        Map<Long, List<Piece>> files = new HashMap<>();
-        index.files().values().stream()
-                .filter(file -> !file.isEmpty()
-                        && file.getFirst().offset() <= 0
-                        && file.stream().skip(1).allMatch(piece -> piece.track() == TrackLayout.ASSET_TRACK))
-                .forEach(file -> files.put(file.getFirst().key(listedBy), file));
-        List<Long> order = new ArrayList<>();
-        for (int at = 0; at < listed.size(); at++) {
-            order.add(listed.get(at));
-            boolean isLast = at + 1 == listed.size();
-            List<Piece> file = files.get(listed.get(at));
-            List<Piece> next = isLast ? null : files.get(listed.get(at + 1));
-            if (file != null && (next != null || (isLast && index.hasEnded()))) {
-                long onTrackBytes = file.getFirst().end()
-                        - (next == null ? 0 : next.getFirst().offset());
-                file.stream()
-                        .filter(piece -> piece.offset() >= onTrackBytes)
-                        .forEach(piece -> order.add(piece.key(listedBy)));
+    private void placeAll(TitleIndex index, PageReader pages) throws IOException, InterruptedException {
+        index.files().forEach(this::add);
+        for (FilePage page : index.pages().files()) {
+            if (isOn(page, track) || isOn(page, TrackLayout.ASSET_TRACK)) {
+                FilePage.read(pages.read(page.piece())).forEach(this::add);
             }
         }
-        return List.copyOf(order);
+        Map<String, Piece> texts = new HashMap<>();
+        index.pages().texts().forEach(page -> texts.put(page.id(), page.piece()));
+        for (var manifest : index.playlists().entrySet()) {
+            String text = filled(manifest.getValue(), texts, pages);
+            place(TitleIndex.isMpd(text) ? timedIn(text) : listedIn(manifest.getKey(), text));
+        }
+        // Files stay for a while after they have left their playlist. What comes before a first segment there may be a
+        // map.
+        for (NavigableMap<Long, Piece> file : files.values()) {
+            file.entrySet().stream()
+                    .filter(piece -> piece.getValue().track() == track)
+                    .findFirst()
+                    .ifPresent(first ->
+                            place(List.copyOf(file.tailMap(first.getKey()).values())));
+        }
     }
 
-    /** What a file gained may have the number after it, which no index lists. */
-    private static List<Long> withRests(List<Long> listed) {
-        List<Long> order = new ArrayList<>();
-        for (long key : listed) {
-            while (!order.isEmpty()
-                    && SegmentKey.rendition(order.getLast()) == SegmentKey.rendition(key)
-                    && order.getLast() + 1 < key) {
-                order.add(order.getLast() + 1);
+    private void add(String name, List<Piece> pieces) {
+        pieces.forEach(
+                piece -> files.computeIfAbsent(name, _ -> new TreeMap<>()).put(Math.max(0, piece.offset()), piece));
+    }
+
+    /** Of pieces in playing order, puts each on the asset track after the one before it, or else before the first on the track. */
+    private void place(List<Piece> row) {
+        List<Piece> place = null;
+        List<Piece> leading = new ArrayList<>();
+        for (Piece piece : row) {
+            if (piece.track() == track) {
+                place = places.computeIfAbsent(piece.key(listedBy), _ -> new ArrayList<>(List.of(piece)));
+                place.addAll(0, leading.stream().filter(this::takeAsset).toList());
+                leading.clear();
+            } else if (place == null) {
+                leading.add(piece);
+            } else if (takeAsset(piece)) {
+                place.add(piece);
             }
-            order.add(key);
         }
-        return List.copyOf(order);
+    }
+
+    private boolean takeAsset(Piece piece) {
+        return isAsset(piece) && placedAssets.add(piece.key(listedBy));
+    }
+
+    private List<Piece> listedIn(String path, String playlist) {
+        URI base = URI.create("/" + Uris.encodePath(path));
+        List<Piece> row = new ArrayList<>();
+        String range = null;
+        long end = 0;
+        for (PlaylistLine line : PlaylistLine.split(playlist)) {
+            if (line.tag().equals("EXT-X-BYTERANGE")) {
+                range = line.value();
+            } else if (line.isUri()) {
+                long from = range == null
+                        ? 0
+                        : range.contains("@") ? PlaylistLine.wholeNumber(range.substring(range.indexOf('@') + 1)) : end;
+                end = range == null ? Long.MAX_VALUE : from + PlaylistLine.wholeNumber(range);
+                range = null;
+                String uri = line.text().strip();
+                NavigableMap<Long, Piece> file = Uris.isPlainRelative(uri) ? files.get(nameOf(base, uri)) : null;
+                if (file != null && from < end) {
+                    row.addAll(file.subMap(from, end).values());
+                }
+            }
+        }
+        return row;
+    }
+
+    /** Periods that have left it come first. The others' ids need not count up. */
+    private List<Piece> timedIn(String mpd) {
+        Map<String, Integer> positions = new HashMap<>();
+        return files.keySet().stream()
+                .map(TIMED::matcher)
+                .filter(name -> name.matches() && Integer.parseInt(name.group(2)) == track)
+                .sorted(Comparator.<Matcher>comparingInt(name -> positions.computeIfAbsent(
+                                name.group(1), id -> mpd.indexOf(TrackLayout.LIVE_MPD_FOLDER + id + "/")))
+                        .thenComparingLong(name -> Long.parseLong(name.group(1)))
+                        .thenComparingLong(name -> Long.parseLong(name.group(3))))
+                .flatMap(name -> Stream.ofNullable(files.get(name.group())))
+                .flatMap(file -> file.values().stream())
+                .toList();
+    }
+
+    private static String nameOf(URI playlist, String uri) {
+        String relative = "./" + Uris.encodePath(Uris.decode(Uris.path(uri)));
+        String path = Uris.decode(playlist.resolve(relative).toString()).substring(1);
+        Matcher version = VERSION.matcher(uri);
+        return version.find() ? TrackLayout.versioned(path, version.group(1)) : path;
+    }
+
+    private static String filled(String head, Map<String, Piece> texts, PageReader pages)
+            throws IOException, InterruptedException {
+        StringBuilder whole = new StringBuilder();
+        Matcher mark = Pages.MARK.matcher(head);
+        int from = 0;
+        while (mark.find()) {
+            Piece page = texts.get(Pages.idIn(mark));
+            whole.append(head, from, mark.start()).append(page == null ? "" : TextPage.read(pages.read(page)));
+            from = mark.end();
+        }
+        return whole.append(head, from, head.length()).toString();
+    }
+
+    private static boolean isOn(FilePage page, int track) {
+        return page.spans().stream().anyMatch(span -> SegmentKey.track(span.first()) == track);
+    }
+
+    private static boolean isAsset(Piece piece) {
+        return piece.track() == TrackLayout.ASSET_TRACK;
     }
 }

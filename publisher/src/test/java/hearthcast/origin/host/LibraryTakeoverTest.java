@@ -1,6 +1,7 @@
 package hearthcast.origin.host;
 
 import static hearthcast.client.index.TrackLayout.FIRST_MEDIA_TRACK;
+import static hearthcast.client.index.TrackLayout.INDEX_TRACK;
 import static hearthcast.server.control.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import hearthcast.client.RefusedException;
 import hearthcast.client.ViewerClient;
 import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.directory.Played;
+import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.publisher.channel.LiveChannel;
@@ -76,6 +78,32 @@ class LibraryTakeoverTest {
             int given = 4 * "\0video 0".length();
             eventually("it has reported", () -> playedBytes(cluster) >= given);
             assertThat(playedBytes(cluster)).isEqualTo(given);
+        }
+    }
+
+    @Test
+    void pagesAreReadToPlaceWhatAFileGained() throws Exception {
+        Files.createDirectory(folder.resolve("tv"));
+        append("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n");
+        for (int number = 0; number < 50; number++) {
+            append("#EXT-X-VENDOR:" + "x".repeat(9_000) + "\n");
+            encode(number, number + 1);
+        }
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ClusterDestination destination = new ClusterDestination(cluster.dir, cluster.control);
+                ViewerClient app = connect(cluster, "app")) {
+            LiveChannel channel = publisher(destination);
+            Title title = find(app, channel);
+            assertThat(order(app, title, channel, 50)).hasSize(50);
+            Files.writeString(folder.resolve("tv/49.ts"), "+", StandardOpenOption.APPEND);
+            encode(50, 51);
+
+            assertThat(play(app, order(app, title, channel, 52).subList(49, 52)))
+                    .containsExactly("49", "+", "50");
+            byte[] index = app.fetchNewest(SegmentKey.of(title.id(), INDEX_TRACK, 0), Duration.ofSeconds(30))
+                    .join()
+                    .content();
+            assertThat(TitleIndex.fromBytes(index).pages().texts()).isNotEmpty();
         }
     }
 
