@@ -15,6 +15,7 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 - So do low-latency players, for 5 to 8 s, since a segment has to be finished on the rung that it began on.
 - VLC and ffmpeg stop at the end of a live MPD's period, if a new publisher had to leap.
 - The library's `liveOrder` omits an HLS segment that was sent again on the asset track, once it has left its playlist. Only an application that is behind the whole window misses it. The same goes while nothing in a playlist or MPD is on its own track. The index could note such a segment's place, which was not built.
+- After every origin had been dead for 90 s, a new edition sent the newest segments first, and `liveOrder` listed them with no sign of the hole. Two applications that followed the manual skipped 46 segments. This case has no test of its own.
 - A request for a byte range over many segments ends in a dropped connection, if supply fails on the way for over 45 s.
 - A gateway leaves a request unanswered for over 7 s, if its box gets only about one percent of a core.
 - hls.js loses a few seconds on its return from the fallback, if it changed rung there and the encoder forgets discontinuities, as ffmpeg does with `append_list`.
