@@ -354,9 +354,10 @@ def receipts_are_kept(r):
     for held in r["held"]:
         box = first(r["box"], node=held["node"])["id"]
         _, receipts, _, viewers, _ = after.get(box, (box, 0, 0, 0, 0))
-        gained = receipts - balances(first(r["export"], label="switched off" if held["off"] else PERIODS[-1]))[box][0]
-        if gained < held["receipts"] or held["off"] and (viewers > held["uploaded"] or gained > held["receipts"]):
-            yield f"{held['node']} held {held['receipts']:.0f} receipts and gained {gained}; it sent {held['uploaded']:.0f} bytes and has {viewers}"
+        # It may still hold some that were credited before it was switched off.
+        gained, since_off = (receipts - balances(first(r["export"], label=label))[box][0] for label in (PERIODS[-1], "switched off"))
+        if gained < held["receipts"] or held["off"] and (viewers > held["uploaded"] or since_off > held["receipts"]):
+            yield f"{held['node']} held {held['receipts']:.0f} receipts and gained {gained}, {since_off} of them later; it sent {held['uploaded']:.0f} bytes and has {viewers}"
         if held["off"] and balances(first(r["export"], label="replayed"))[box] != balances(first(r["export"], label="upgraded"))[box]:
             yield f"{held['node']} was paid again for its old disk's receipts"
 
