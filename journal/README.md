@@ -188,6 +188,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [The last checks of 0.6.0](checks-of-0.6.0.md)
 - [What the fixes of 0.6.0 cost in speed](costs-of-0.6.0.md)
+- [0.6.0 against 0.7.0](old-against-new-0.7.0.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [The cases and clients' records at 0.4.0](last-run.md)

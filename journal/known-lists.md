@@ -109,7 +109,7 @@ Nothing was run for this page but the tests that are expected to fail. Fixes wer
 | 8 | Signed URLs expire | **Open** | [Fixed](bugs/known_signed_urls_expire.md), except for a package whose paths change with each reading (O13). `FreshUrlsTest.aSegmentIsReadThroughAnExpiry...` shows it. | An in-place title stops playing |
 | 9 | A paused viewer loses its edition | **Not a broken promise** | It [now has three hours](bugs/paused_viewer_loses_edition.md), the most that O24 gave. | |
 | 10 | A live crowd ends on the lowest rung | **Not a broken promise** | With the cap full, B6 allows [those downgrades](steering-players.md#the-live-crowd-again). With the cap free it is [a bug of its own](bugs/calm_live_ladder_has_no_fallback.md). † | |
-| 11 | Calm drills downgrade too much | **Open** | [Missed marks](../docs/results.md#drills), which were not measured again (B6). | Calm drills downgrade more; no test |
+| 11 | Calm drills downgrade too much | **Open** | [Missed marks](earlier-figures.md#drills), which were not measured again (B6). | Calm drills downgrade more; no test |
 | 12 | Some homes cannot connect | **Not a broken promise** | X15's source, [the protocols](../docs/protocols.md#reaching-a-home), excludes neighbours behind one carrier's NAT. No line promises that housemates pair. † | |
 | 13 | A dead origin keeps its share | **Not a broken promise** | F8 and C7 say so. † | |
 | 14 | Small fleets fail over slowly | **Open** | A mark of speed: see [weak tests](weak-tests.md), 6. The idle cases are in its 19. | A first lease takes three round trips |
