@@ -32,3 +32,20 @@ One free turn for each home would pass both tests in `FloodedOriginTest`, but on
 It takes a third party that grows with the fleet. Other regions' shards already are one: a home whose own are dead gets its pass and its turns from them. So this needs the death of every scheduler in its reach.
 
 A film's viewer with no box still dials a silent origin five times a request, while turns are to spare. To dial once, it would have to rest for a whole request, and so be refused for up to that long after the origin is back. That was not tried.
+
+## Worlds and drills afterwards
+
+These are of a build with [the rules for new titles](ranking.md#a-new-titles-viewer-waited-behind-its-own-copies) and [live tries](forecast.md#live-tries), but without the last changes to schedulers' restarts and orders.
+
+Of 370 new worlds from `--boxes 200 --seed 960000`, 322 fit the lowest rung twice over. **301, or 93%, refused at most 20 above the bound,** against a mark of 98%, and six were over 1,000: 960316 by 6,088, then 960313, 960013, 960175, 960301 and 960352.
+They were not traced, nor run on an earlier build. So worlds at large are no better than the 95% of the last sweep. Its [roofline](blind-players.md#who-refuses) stands: the bound charges a blind player one segment in a sudden storm, and it loses up to three.
+
+Each drill ran once, on six cores of a busy machine, and the harness called all three saturated. All kept the five promises. The target is twice the simulator's figure plus 20, on the same seed.
+
+| Refused / downgraded | `--shrink` | Drill | Simulator | Median start, ms | Timers late at p99, ms |
+|---|--:|--:|--:|--:|--:|
+| `homes-outage` | 16 | 0 / 701 | 0 / 597 | 623; 662 | 46 |
+| `town-blackout` | 128 | 2 / 4,076 | 0 / 4,006 | 439; 588 | 14 |
+| `six-matches`, in whole segments | 16 | **2,244 / 25,100** | 71 / 8,108 | 199; 491 | 108 |
+
+A drill refuses a scenario with parts, so the last has `part_s` left out and is otherwise the same, 3 s behind the edge. Its deadline is 2 s, and how much of its miss is the machine's is not known.

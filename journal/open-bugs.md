@@ -5,6 +5,7 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 ## Requests are dropped, late, or refused without need
 
 - One simulated fleet in ten to twenty refuses more than need be: up to 40% of requests, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
+- When half the boxes leave within 2 s, up to 8% of a live crowd that is 6 s behind the edge is refused the segment that it was promised just then. One seed in three of `crowd-close` [shows it](forecast.md#live-tries), and none of the same three with 0.6.0.
 - With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
 - With every scheduler dead and over about 8,000 homes for each origin, a home may wait longer than a request for its first turn at an origin.
 - A scheduler that hears no origin appoints live roots without regard to the cap.
