@@ -4,7 +4,7 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 
 ## Requests are dropped, late, or refused without need
 
-- One simulated fleet in ten to twenty refuses more than need be: up to 40% of requests, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
+- Of the last 322 simulated fleets, 21 refused more than need be, by up to 6% of requests. Earlier builds refused up to 40%, where caches are empty and boxes are slower than the lowest rung. Half of those with one rung and a live channel do. Many with room for the top rung downgrade too much.
 - When half the boxes leave within 2 s, up to 8% of a live crowd that is 6 s behind the edge is refused the segment that it was promised just then. One seed in three of `crowd-close` [shows it](forecast.md#live-tries), and none of the same three with 0.6.0.
 - With more than one of a region's schedulers at a site, losing the site leaves some titles without boxes for about a minute: a fifteenth of all runs, with six schedulers at three sites.
 - With every scheduler dead and over about 8,000 homes for each origin, a home may wait longer than a request for its first turn at an origin.
@@ -29,6 +29,6 @@ The [README](../README.md#known-issues) gives each of these one short line, and 
 - The household's own upload keeps under 80% of its speed, if its router has only 5 ms of buffer and the box's processor is shared with busy programs.
 - A box that fills its uplink while it plays takes over 128 MB and 0.07 of a core, and may deliver under 90% of the line.
 - Behind a simulated router with 6 ms of buffer and as much jitter, the household's upload can keep 77% of its speed, against a target of 80%.
-- At 80,000 requests a second on one shard, a stall can take placement's p99.9 to 190 ms, against a target of 30.
+- At 80,000 requests a second on one shard, a stall can take placement's p99.9 to 190 or 280 ms, against a target of 30. In two of the release's three runs, over 0.1% of asks got no boxes; whether the shard or the new generator is the cause was not traced.
 - While turns are to spare, viewers of a film that no box has dial a silent origin five times a request.
 - A viewer's first upload slot takes three round trips to get, not one, and one more for each box that turns out to be full.

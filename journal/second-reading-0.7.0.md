@@ -145,3 +145,6 @@ It found no loss of stored data, no wrong bytes and no break with 0.6.0: no mess
 | `congested_shards_stay_behind` | Moved to the fixed cases unchanged | The reader did not run it. |
 
 No new test seemed to depend on a race. **Not read:** a few lines of the drill's tunnel and overlay, `FetchedTest`, and the two stored clusters of 0.2.0.
+
+After that reading, another model that wrote none of them read the tests that had changed since, and the changes to `JamTest` and `DelayTest`. Those two now give each trip a box of its own, since one box no longer makes a queue, and keep their times and limits.
+`LiveOrderTest.andWhatItGainedLateAfterThat` was replaced by one that first shows that the publisher saw the growth. `LostPastTest` had one test renamed, and `GrantCheckTest` and `StandbyTest` follow new signatures. None is looser.
