@@ -186,6 +186,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Records of checks, not designs
 
+- [The last checks of 0.7.0](checks-of-0.7.0.md)
 - [The last checks of 0.6.0](checks-of-0.6.0.md)
 - [What the fixes of 0.6.0 cost in speed](costs-of-0.6.0.md)
 - [0.6.0 against 0.7.0](old-against-new-0.7.0.md)

@@ -6,7 +6,9 @@ Each of these was seen once, and not traced or repeated. [The leads](leads.md#wi
 
 | What happened | When |
 |---|---|
-| Two homes of the library played nothing for 45 s, probably as the test asked a takeover's new edition for numbers before its start. A later tester traced a repeat to that. | The publisher's site was lost |
+| A low-latency part got 404, though it had been listed or other homes got it. That was in [eight runs](checks-of-0.7.0.md), and was not traced. | The player was about 15 s behind |
+| Two rungs had one discontinuity at different numbers | A publisher was killed between their segments, and its successor was on another encoder |
+| Parts reached players up to 29 s late | Sites were cut off from the other servers, among other faults |
 | dash.js froze until it was reloaded | Its box was away for a whole window while a publisher on another encoder took over |
 | hls.js stalled for 12 and 21 s of its first 45, against 7 and 15 s with 0.4.0 | It tuned in to a live ladder with peers off, and a cap of 4 Mbps for two viewers |
 | VLC stalled for up to 4 s in 30, and not from a web server | It played from boxes, on a line of 1.2 times the bitrate |
