@@ -6,7 +6,7 @@
 
 The audit still migrated and crossed protocols, as from 0.2.0, so the only trial of the changelog's steps had been [a script that was not kept](upgrade-and-parts-trial.md). It now takes steps 1 to 5, and kills each process
 where an operator would stop it. The cluster has two origins, two schedulers, four boxes and two homes. The homes play a film, and an event with 1,100 segments of past and a standby. Two boxes are off with unsent receipts.
-The new program came from its archive. All runs were on four shared cores, at loads of 120 to 270 on 32.
+The new program came from its archive, but in run 6 from a fresh clone. All runs were on four shared cores, at loads of 120 to 270 on 32.
 
 | Run | Film while upgrading | Event | Outcome |
 |---|---|---|---|
@@ -15,6 +15,7 @@ The new program came from its archive. All runs were on four shared cores, at lo
 | 3, 33b59ba9 | 0 of 1,409 refused | None refused, longest wait 6.9 s, all 1,317 segments recorded | 38 unsent receipts were paid, and a replay of old disks paid nothing. Credit was 98.9 to 99.2% of uploads. `caches_are_kept` broke, by the audit's fault (below). |
 | 4, 14c7d5f2 | | | Never began: 0.6.0's own control took over 60 s to start, on cores that others were using. |
 | 5, 3b51efe8 | 0 of 732 refused | None refused, longest wait 3.9 s, all 1,218 segments recorded | Credit was 99.2 to 99.5% of uploads, and no cached file changed. `receipts_are_kept` broke, by the audit's fault (below). Judged again, all 14 rules held. |
+| 6, 6609cb68, the final code | 0 of 746 refused | None refused, longest wait 4.6 s, all 1,220 segments recorded | **All 14 rules held.** Of 39 unsent receipts none was lost or paid twice. Credit was 98.9 to 99.5% of uploads. |
 
 A request that is open at its own home's restart is not counted.
 
