@@ -126,3 +126,14 @@ Only the model that changed these rules has read the changes.
 | Sick servers | In 7106, each of the seven faults of the network caught 528 to 7,046 packets, and one origin stuttered 52 times |
 
 Each of the 61 rules caught its doctored record: those on slivers in 7101, on played bytes in 7111, and the others in 7106.
+
+## The cases of earlier releases
+
+Each ran once on real processes, without its control, on a busy machine.
+
+| List | At | Held | Did not |
+|---|---|--:|---|
+| `wrong`, `sick` | 14c7d5f2 | 10 of 10 | |
+| `first` | 14c7d5f2, and five at 6609cb68 | 47 of 51 | `disk_clones_lose_credit` breaks its check of slots, which [cannot be fixed](../docs/limits.md#what-cannot-be-fixed). `origin_moved_by_name_doubles_cap` cannot run, and has [a copy](../tools/known-issues/fixed/origin_moved_by_name_doubles_cap.py). `missed_pass_loses_id` and `old_publisher_id_twice` need a publisher of 0.4.0 or earlier, which is refused. |
+| `second` | 6609cb68 | 55 of 57 | `old_publisher_sets_numbers_back` and `low_cap_freezes_old_homes` need such programs too. |
+| The first 81 of `earlier`'s 189 | d5689539 | 80 | `five_exports_cut_each_other_off` could not run: its load timed out, with 556 threads waiting for 32 cores. |

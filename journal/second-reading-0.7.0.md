@@ -148,3 +148,4 @@ No new test seemed to depend on a race. **Not read:** a few lines of the drill's
 
 After that reading, another model that wrote none of them read the tests that had changed since, and the changes to `JamTest` and `DelayTest`. Those two now give each trip a box of its own, since one box no longer makes a queue, and keep their times and limits.
 `LiveOrderTest.andWhatItGainedLateAfterThat` was replaced by one that first shows that the publisher saw the growth. `LostPastTest` had one test renamed, and `GrantCheckTest` and `StandbyTest` follow new signatures. None is looser.
+It also read the audit's `caches_are_kept` and `receipts_are_kept`, [as changed](release-0.7.0.md#the-upgrade). The first gained a check of each file. The second keeps its lower bound, and counts the upper one from when the box went off, which is when its receipts were counted.
