@@ -136,4 +136,10 @@ Each ran once on real processes, without its control, on a busy machine.
 | `wrong`, `sick` | 14c7d5f2 | 10 of 10 | |
 | `first` | 14c7d5f2, and five at 6609cb68 | 47 of 51 | `disk_clones_lose_credit` breaks its check of slots, which [cannot be fixed](../docs/limits.md#what-cannot-be-fixed). `origin_moved_by_name_doubles_cap` cannot run, and has [a copy](../tools/known-issues/fixed/origin_moved_by_name_doubles_cap.py). `missed_pass_loses_id` and `old_publisher_id_twice` need a publisher of 0.4.0 or earlier, which is refused. |
 | `second` | 6609cb68 | 55 of 57 | `old_publisher_sets_numbers_back` and `low_cap_freezes_old_homes` need such programs too. |
-| The first 81 of `earlier`'s 189 | d5689539 | 80 | `five_exports_cut_each_other_off` could not run: its load timed out, with 556 threads waiting for 32 cores. |
+| `earlier` | 80 at d5689539, and 109 at 6609cb68 | 186 of 189 | `long_range_is_dropped` is a known issue. The other two are below. |
+
+**`known_dash_timeline_rewritten` broke in three runs of three, and held on 0.6.0.** Its client reloads the MPD from the first URL, and so is taken for a newcomer, who gets [the period that a leap passed over](pages.md). A copy that follows the MPD's `Location` held.
+That is a step back for clients that ignore it, and is now [a known issue](../tools/known-issues/cases/leap_renames_dash_times.py).
+
+**`five_exports_cut_each_other_off` could not run,** twice: its load did not end in 200 s. We first blamed the busy machine. But it starts no origin, so the ledger probably has only its floor of the cap to answer with.
+A copy that differed only in starting the whole cluster held.
