@@ -5,6 +5,7 @@ import hearthcast.box.viewing.Sittings;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.cluster.Hosts;
 import hearthcast.common.io.Listening;
+import hearthcast.common.process.Ambient;
 import hearthcast.protocol.Counters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -55,7 +56,7 @@ public final class Gateway implements AutoCloseable {
     private Gateway(GatewaySettings settings, SegmentFetcher fetcher, Pilot pilot, @Nullable Path playersFile) {
         InetSocketAddress listen = settings.listen();
         fetcher.readAhead(READ_AHEAD);
-        reloaders = new Reloaders(playersFile, System::nanoTime);
+        reloaders = new Reloaders(playersFile, Ambient.here()::nanoTime);
         var _ = loop.scheduleWithFixedDelay(reloaders::save, SAVE_PLAYERS_S, SAVE_PLAYERS_S, TimeUnit.SECONDS);
         responder = new Responder(fetcher, pilot, settings, reloaders);
         var _ = loop.scheduleWithFixedDelay(
@@ -110,7 +111,7 @@ public final class Gateway implements AutoCloseable {
     /** A full table makes room by dropping whichever connection has kept the gateway waiting longest. */
     private void accept(Channel channel) {
         if (connections.size() >= MAX_CONNECTIONS) {
-            long nowNs = System.nanoTime();
+            long nowNs = Ambient.here().nanoTime();
             PlayerConnection idlest = Collections.max(connections, Comparator.comparingLong(one -> one.idleNs(nowNs)));
             if (idlest.idleNs(nowNs) < 0) {
                 var _ = channel.close();

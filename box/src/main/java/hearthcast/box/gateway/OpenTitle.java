@@ -3,6 +3,7 @@ package hearthcast.box.gateway;
 import hearthcast.client.SegmentFetcher;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.TrackLayout;
+import hearthcast.common.process.Ambient;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import java.time.Duration;
@@ -151,7 +152,7 @@ final class OpenTitle {
 
     private Contents index(Patience patience, Need need) throws Unavailable, InterruptedException {
         long askedNs = clockNs.getAsLong();
-        if (!refreshing.tryLock(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
+        if (!Ambient.here().tryLock(refreshing, patience.left().toNanos())) {
             throw Patience.exhausted();
         }
         try {

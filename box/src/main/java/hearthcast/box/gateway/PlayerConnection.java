@@ -1,5 +1,6 @@
 package hearthcast.box.gateway;
 
+import hearthcast.common.process.Ambient;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -71,7 +72,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final HangUpProbe probe = new HangUpProbe();
 
     private volatile @Nullable Reply reply;
-    private volatile long answeredNs = System.nanoTime();
+    private volatile long answeredNs = Ambient.here().nanoTime();
 
     PlayerConnection(Channel channel, Responder responder) {
         this.channel = channel;
@@ -110,7 +111,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
             int bytes = heapBytes(head);
             boolean isTooMany = waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES;
             isFull = isTooMany;
-            long arrivedNs = System.nanoTime();
+            long arrivedNs = Ambient.here().nanoTime();
             worker.execute(() -> {
                 answer(head, arrivedNs - answeredNs > 0 ? arrivedNs : answeredNs, isTooMany);
                 waitingBytes.addAndGet(-bytes);
@@ -160,7 +161,7 @@ final class PlayerConnection extends SimpleChannelInboundHandler<HttpObject> {
             LOG.error("Could not answer a player", e);
             drop();
         }
-        answeredNs = System.nanoTime();
+        answeredNs = Ambient.here().nanoTime();
         reply = null;
     }
 

@@ -4,6 +4,7 @@ import hearthcast.client.index.IndexDeltas;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.SegmentKey;
+import hearthcast.publisher.live.PageSizes;
 import hearthcast.publisher.upload.EditionPart;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,7 +45,7 @@ final class LiveIndexes {
 
         byte[] packed = TitleIndex.pack(fields);
         EditionPart whole = new EditionPart(TrackLayout.INDEX_TRACK, sequence, packed);
-        if (packed.length >= IndexDeltas.WORTH_FROM_BYTES) {
+        if (packed.length >= PageSizes.here().deltasFromBytes()) {
             startDeltas();
         }
         return deltas != null && index.hasDeltas()

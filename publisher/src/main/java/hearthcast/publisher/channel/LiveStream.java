@@ -7,6 +7,7 @@ import hearthcast.client.index.PlaylistLine;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.client.index.TrackParts;
+import hearthcast.common.process.Ambient;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
@@ -28,7 +29,6 @@ import hearthcast.server.control.Predecessor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -293,7 +293,8 @@ public final class LiveStream {
         live.parts.seekAdmission(destination.catalogue(), Runnable::run, nowMs);
         int id = destination.catalogue().newTitleId(name);
         List<Track> tracks = LiveListing.describe(live.tracks(), tracks(), List.of());
-        Title title = new Title(id, name, tracks, true, 0, 0).withProgramme(new SecureRandom().nextLong(1, PROGRAMMES));
+        Title title = new Title(id, name, tracks, true, 0, 0)
+                .withProgramme(Ambient.here().draw(1, PROGRAMMES));
         listing = new LiveListing(title, env.background(), live.notices);
         mending.onNewProgramme(nowMs);
         // Until now nothing could be sent, and so no more than a batch could be taken.

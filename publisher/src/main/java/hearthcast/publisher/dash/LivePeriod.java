@@ -4,7 +4,7 @@ import hearthcast.client.index.MpdEvents;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.publisher.live.LiveFiles;
 import hearthcast.publisher.live.LiveFiles.Placed;
-import hearthcast.publisher.live.Stowage;
+import hearthcast.publisher.live.PageSizes;
 import hearthcast.publisher.read.Locator;
 import hearthcast.publisher.read.Mpd;
 import hearthcast.publisher.read.Representation;
@@ -214,7 +214,7 @@ final class LivePeriod {
     void seal() {
         for (Series one : series.values()) {
             Cut first = one.cuts.removeFirst();
-            while (one.cuts.size() > Stowage.UNSEALED) {
+            while (one.cuts.size() > PageSizes.here().unsealed()) {
                 Cut cut = one.cuts.removeFirst();
                 files.seal(cut.placed, true);
                 Run last = one.sealed.isEmpty() ? null : one.sealed.getLast();

@@ -1,6 +1,7 @@
 package hearthcast.publisher.hls;
 
 import hearthcast.client.index.PlaylistLine;
+import hearthcast.publisher.live.PageSizes;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Playlist;
 import hearthcast.publisher.read.Playlist.Item;
@@ -77,7 +78,7 @@ final class LiveNumbers {
     /** A playlist has the same head as the last, and is not checked. Should it slide later, that is where it will begin. */
     void onAbridged() {
         if (!numbered.isEmpty()) {
-            numbered.tailMap(statedBefore + Abridger.STEP).clear();
+            numbered.tailMap(statedBefore + PageSizes.here().abridged()).clear();
         }
     }
 

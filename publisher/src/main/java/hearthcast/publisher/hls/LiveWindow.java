@@ -18,6 +18,7 @@ import hearthcast.publisher.live.LiveSeams;
 import hearthcast.publisher.live.LiveSeams.Seam;
 import hearthcast.publisher.live.LiveTitle;
 import hearthcast.publisher.live.LiveTrack.Taken;
+import hearthcast.publisher.live.PageSizes;
 import hearthcast.publisher.live.Stowage;
 import hearthcast.publisher.parts.Remnant;
 import hearthcast.publisher.read.Locator;
@@ -427,7 +428,9 @@ final class LiveWindow {
         asWritten = reading.all;
         trailer = reading.lines;
         targetDurationS = Math.max(targetDurationS, source.number("EXT-X-TARGETDURATION"));
-        if (maySeal() && carried.size() >= Stowage.UNSEALED + Abridger.STEP) {
+        if (maySeal()
+                && carried.size()
+                        >= PageSizes.here().unsealed() + PageSizes.here().abridged()) {
             sealBefore(Long.MIN_VALUE);
         }
         return reading.seam;

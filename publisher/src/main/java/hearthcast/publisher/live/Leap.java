@@ -1,7 +1,7 @@
 package hearthcast.publisher.live;
 
 import hearthcast.client.index.TitleIndex;
-import java.security.SecureRandom;
+import hearthcast.common.process.Ambient;
 import java.time.Duration;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public final class Leap {
 
     /** An id that no other publisher can have given players. */
     public static String newStart() {
-        return Integer.toString(new SecureRandom().nextInt(1, Integer.MAX_VALUE));
+        return Long.toString(Ambient.here().draw(1, Integer.MAX_VALUE));
     }
 
     /** How much of the programme may have been on air since the last index that is known. */

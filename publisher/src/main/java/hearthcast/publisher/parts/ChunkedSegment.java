@@ -1,6 +1,7 @@
 package hearthcast.publisher.parts;
 
 import hearthcast.BadInput;
+import hearthcast.common.process.Ambient;
 import hearthcast.origin.format.CmafChunks;
 import hearthcast.publisher.read.PackageFiles;
 import hearthcast.publisher.read.Reference;
@@ -138,7 +139,7 @@ public final class ChunkedSegment implements PartSource {
 
     /** Not before the MPD allows, since a CDN may remember that the file was missing. */
     private @Nullable InputStream request() throws IOException, InterruptedException {
-        TimeUnit.MICROSECONDS.sleep(template.firstChunkUs);
+        Ambient.here().sleep(TimeUnit.MICROSECONDS.toNanos(template.firstChunkUs));
         Lull lull = new Lull(targetUs());
         while (true) {
             try {

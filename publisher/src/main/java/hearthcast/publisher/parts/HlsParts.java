@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.Uris;
+import hearthcast.common.process.Ambient;
 import hearthcast.origin.format.Containers;
 import hearthcast.origin.format.FileRole;
 import hearthcast.publisher.parts.ListedParts.Named;
@@ -133,7 +134,7 @@ public final class HlsParts {
                 if (place == before && !isFirst) {
                     lull.pause(isFetched);
                 } else if (place > before && isFetched && !blocks) {
-                    TimeUnit.MICROSECONDS.sleep(targetUs / 2);
+                    Ambient.here().sleep(TimeUnit.MICROSECONDS.toNanos(targetUs / 2));
                 }
 
                 reload();

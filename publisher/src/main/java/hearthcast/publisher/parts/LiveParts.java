@@ -3,6 +3,7 @@ package hearthcast.publisher.parts;
 import hearthcast.BadInput;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackParts;
+import hearthcast.common.process.Ambient;
 import hearthcast.core.catalog.PartHeader;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -353,14 +353,14 @@ public final class LiveParts {
 
     /** What fails is not sent again: the next part is due, and the whole segment will follow. */
     private void upload(Lane lane, SequencedMap<Long, byte[]> parts) {
-        long startNs = System.nanoTime();
+        long startNs = Ambient.here().nanoTime();
         try {
             Opening now = awaitTurn(lane, parts.firstEntry().getValue());
             if (now != null
                     && now.listed.id() == SegmentKey.title(parts.firstEntry().getKey())) {
                 now.outlet.put(parts);
             }
-            if (System.nanoTime() - startNs > Math.max(SLOW_UPLOAD.toNanos(), lane.targetUs * 1_000L)) {
+            if (Ambient.here().nanoTime() - startNs > Math.max(SLOW_UPLOAD.toNanos(), lane.targetUs * 1_000L)) {
                 lane.wasSlow = true;
             }
         } catch (InterruptedException _) {
@@ -375,9 +375,9 @@ public final class LiveParts {
     /** No player gets a part before the segment ahead of it is listed, so on a thin line that segment goes first. Null if it is not to be sent. */
     private synchronized @Nullable Opening awaitTurn(Lane lane, byte[] part) throws InterruptedException {
         int segment = Objects.requireNonNull(PartHeader.of(part)).segment();
-        long untilNs = System.nanoTime() + LONGEST_WAIT.toNanos();
-        while (Math.min(segment, lane.untaken) > lane.uploaded && System.nanoTime() - untilNs < 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, untilNs - System.nanoTime());
+        long untilNs = Ambient.here().nanoTime() + LONGEST_WAIT.toNanos();
+        while (Math.min(segment, lane.untaken) > lane.uploaded && Ambient.here().nanoTime() - untilNs < 0) {
+            Ambient.here().timedWait(this, untilNs - Ambient.here().nanoTime());
         }
         return lane.health.isResting() ? null : opening;
     }

@@ -1,5 +1,6 @@
 package hearthcast.publisher.parts;
 
+import hearthcast.common.process.Ambient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -14,14 +15,14 @@ final class Lull {
     private static final int PATIENCE_PARTS = 4;
 
     private final long patienceNs;
-    private long sinceNs = System.nanoTime();
+    private long sinceNs = Ambient.here().nanoTime();
 
     Lull(int targetUs) {
         patienceNs = Math.max(LEAST_PATIENCE.toNanos(), PATIENCE_PARTS * TimeUnit.MICROSECONDS.toNanos(targetUs));
     }
 
     void onNews() {
-        sinceNs = System.nanoTime();
+        sinceNs = Ambient.here().nanoTime();
     }
 
     /** Until it is time to look again. */
@@ -30,9 +31,9 @@ final class Lull {
     }
 
     void pause(boolean isFetched, String why) throws IOException, InterruptedException {
-        if (System.nanoTime() - sinceNs > patienceNs) {
+        if (Ambient.here().nanoTime() - sinceNs > patienceNs) {
             throw new IOException(why);
         }
-        Thread.sleep(isFetched ? ASK_EVERY : LOOK_EVERY);
+        Ambient.here().sleep((isFetched ? ASK_EVERY : LOOK_EVERY).toNanos());
     }
 }

@@ -1,6 +1,7 @@
 package hearthcast.publisher.parts;
 
 import hearthcast.BadInput;
+import hearthcast.common.process.Ambient;
 import hearthcast.core.catalog.PartHeader;
 import hearthcast.publisher.parts.PartSource.Made;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class PartFollower {
         this.taker = taker;
         this.onFailure = onFailure;
         names.put(lead.sequence, lead.source.name());
-        thread = Thread.ofVirtual().name("live-parts").start(() -> follow(lead.sequence));
+        thread = Ambient.here().start("live-parts", () -> follow(lead.sequence));
     }
 
     /** Whether it is running, and has taken that segment for that number. If so it goes by this lead, whose URLs are newer. */

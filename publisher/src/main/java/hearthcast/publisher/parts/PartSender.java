@@ -1,5 +1,6 @@
 package hearthcast.publisher.parts;
 
+import hearthcast.common.process.Ambient;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ final class PartSender {
         waiting.put(key, content);
         if (!isSending) {
             isSending = true;
-            Thread.ofVirtual().name("live-part-uploads").start(this::drain);
+            Ambient.here().start("live-part-uploads", this::drain);
         }
     }
 
