@@ -8,7 +8,7 @@ import java.util.Map;
  * leaves it on whatever it sets or removes. A restore begins an <em>era</em>, whose stamps are above all that control knows of.
  * What 0.6.0 or earlier set has the stamp 0. See journal/restores.md.
  *
- * @param era just below its first stamp, and so its name; 0 until the first restore
+ * @param era just below its first stamp, and so its name; a founding begins one too, which up to 0.7.0 was 0
  * @param heard for each earlier era, the newest version of it that this copy has all of
  * @param lastUnstamped the newest version without stamps that has gone into this copy
  * @param marks of the settings. Titles and revocations have theirs in {@link CatalogPage pages}, since there can be many.

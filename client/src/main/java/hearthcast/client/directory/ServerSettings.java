@@ -278,8 +278,8 @@ public record ServerSettings(
         return hasStamps()
                 && (!other.gapsSince(this).isEmpty()
                         || other.stamps
-                                .filter(its -> stamps.orElseThrow().hasNotHeard(its, itsVersion))
-                                .isPresent());
+                                .map(its -> stamps.orElseThrow().hasNotHeard(its, itsVersion))
+                                .orElse(stamps.orElseThrow().lastUnstamped() < itsVersion));
     }
 
     public ServerSettings after(ControlRestore restore) {

@@ -92,6 +92,9 @@ sealed interface Command {
     /** After {@code recover}, makes the state as doubtful as a restored one. */
     record SetBack(long recoveries) implements OfRecall {}
 
+    /** The same for a log that lacks the cluster's founding, though the cluster has run. {@code blank} stands in for a state. */
+    record Refound(Found blank, long recoveries) implements OfRecall {}
+
     /**
      * Ends the doubt. The leader has worked out the {@link Skips}, and {@link CopyMerge#resume the settings}.
      *

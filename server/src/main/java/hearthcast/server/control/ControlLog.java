@@ -17,24 +17,25 @@ record ControlLog(Replica replica, ControlState state) implements CopyMerge.Log 
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
     Outcome commit(long request, Command command) throws IOException, InterruptedException {
-        ControlState.View view = state.view();
-        boolean isUnstamped = view == null || !view.settings().hasStamps();
-        return commit(isUnstamped ? ControlEntry.UNSTAMPED_FORMAT : ControlEntry.FORMAT, request, command);
+        return commit(state.format(), request, command);
     }
 
-    /** Only once {@link Upgrade every replica} can apply it. */
+    /** Only once the {@link Upgrade} allows it. */
     @Override
     public void commitStamped(Command command) throws IOException, InterruptedException {
-        commit(ControlEntry.FORMAT, ControlEntry.REPEATABLE, command);
+        commitIn(ControlEntry.STAMPED_FORMAT, command);
+    }
+
+    /** Likewise, in this format at the least. */
+    void commitIn(int format, Command command) throws IOException, InterruptedException {
+        commit(Math.max(format, state.format()), ControlEntry.REPEATABLE, command);
     }
 
     private Outcome commit(int format, long request, Command command) throws IOException, InterruptedException {
-        boolean hasLost = hasLostEntries();
-        if (hasLost && !(command instanceof Command.SetBack || command instanceof Command.Found)) {
+        if (hasLostEntries() && !(command instanceof Command.SetBack || command instanceof Command.Refound)) {
             throw new IOException("control has yet to take note of `recover`");
         }
-        // A founding that stands for a lost one must be older than all that the servers know.
-        long atMs = hasLost && command instanceof Command.Found ? 0 : System.currentTimeMillis();
+        long atMs = System.currentTimeMillis();
         byte[] entry = Json.MAPPER.writeValueAsBytes(new ControlEntry(format, request, atMs, command));
         if (entry.length > Replica.MAX_COMMAND_BYTES) {
             throw new BadInput("the command is over " + Replica.MAX_COMMAND_BYTES + " bytes");

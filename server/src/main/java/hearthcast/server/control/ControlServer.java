@@ -12,7 +12,6 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.CatalogPage;
 import hearthcast.client.directory.FillHours;
 import hearthcast.client.directory.Listing;
-import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Title;
 import hearthcast.daemon.admin.Access;
@@ -33,6 +32,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +77,7 @@ public final class ControlServer implements AutoCloseable {
     private final ControlState state = new ControlState(changes::release);
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Resources resources;
-    private final Command.Found founding;
+
     private final ClusterDir cluster;
     private final AdminServer admin;
     private final EnrolmentGate gate;
@@ -85,6 +85,7 @@ public final class ControlServer implements AutoCloseable {
     private final Replica replica;
     private final ControlLog log;
     private final DirectorySupply supply;
+    private final Upgrade upgrade;
     private final RestoreMerge restores;
     private final Lookups lookups;
     private final IdQueue ids;
@@ -104,16 +105,11 @@ public final class ControlServer implements AutoCloseable {
             LongConsumer meter)
             throws IOException {
         this.resources = resources;
-        founding = new Command.Found(
-                cluster.spec(),
-                cluster.initialMasterKey(),
-                Sha256.ofToken(cluster.join().enrolmentToken()));
         this.cluster = cluster;
         cluster.trust().keepIn(dataDir);
         var _ = cluster.directorySigningKey();
         admin = resources.add(AdminServer.start(cluster, me));
-        admin.health(
-                "directory", () -> state.restored() != null ? awaited() : listing == null ? "none signed yet" : null);
+        admin.health("directory", this::directoryProblem);
         gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
         homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::beforeHandshake));
         supply = new DirectorySupply(cluster.trust(), this::isInForce, meter);
@@ -125,7 +121,9 @@ public final class ControlServer implements AutoCloseable {
         lookups = new Lookups(log);
         ids = resources.add(new IdQueue(log, AdminClient.server(cluster)));
         resources.add(new Housekeeper(cluster, log, () -> listing));
-        restores = resources.add(new RestoreMerge(cluster, log));
+        upgrade = resources.add(
+                new Upgrade(AdminClient.server(cluster), cluster.spec().controls(), log));
+        restores = resources.add(new RestoreMerge(cluster, log, upgrade));
     }
 
     public static ControlServer start(ClusterDir cluster, int index, Path dataDir) throws IOException {
@@ -267,18 +265,15 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.SetFillHours(String hours) && !hours.isEmpty()) {
             var _ = FillHours.parse(hours);
         }
-        if (command instanceof Command.SetDefaultFallback) {
-            var _ = restores.beginStamps(view);
-        }
-        if ((command instanceof Command.StageIsps
-                        || command instanceof Command.SetIsps
-                        || command instanceof Command.SetTokenKey
-                        || command instanceof Command.SetTokensOnly
-                        || command instanceof Command.SetFillHours
-                        || command instanceof Command.SetFillBudget
-                        || command instanceof Command.Suspend)
-                && !restores.beginStamps(view)) {
-            throw new BadInput("first upgrade all three control replicas");
+        if (command instanceof Command.SetDefaultFallback
+                || command instanceof Command.StageIsps
+                || command instanceof Command.SetIsps
+                || command instanceof Command.SetTokenKey
+                || command instanceof Command.SetTokensOnly
+                || command instanceof Command.SetFillHours
+                || command instanceof Command.SetFillBudget
+                || command instanceof Command.Suspend) {
+            upgrade.require(ControlEntry.STAMPED_FORMAT);
         }
         if (command instanceof Command.SetIsps(List<String> hashes)
                 && state.isps().lacking(hashes).isEmpty()) {
@@ -316,13 +311,24 @@ public final class ControlServer implements AutoCloseable {
         return version();
     }
 
-    /** Only the leader asks the servers. */
+    private @Nullable String directoryProblem() {
+        if (state.restored() != null) {
+            return awaited();
+        }
+        return listing != null ? null : Objects.requireNonNullElse(silence(), "none signed yet");
+    }
+
     private String awaited() {
-        String silence = replica.isLeader() ? restores.silence() : null;
+        String silence = silence();
         return AWAITS_SERVERS
                 + (silence != null
                         ? ": " + silence
                         : "; start them all, or run `hearthcast control resume --cap-mbps MBPS`");
+    }
+
+    /** Only the leader asks the servers. */
+    private @Nullable String silence() {
+        return replica.isLeader() ? restores.silence() : null;
     }
 
     /** Whether a server that is yet to be heard may know of a purge that covers this edition. */
@@ -428,7 +434,7 @@ public final class ControlServer implements AutoCloseable {
         } else if (restored != null) {
             restores.afterLoss(restored);
         } else if (view == null) {
-            restores.found(founding);
+            restores.found();
         } else if (newestAtServers > view.version()) {
             restores.afterSetback(view);
         } else if (rotations.size() > view.settings().rotations().size()) {
@@ -436,7 +442,7 @@ public final class ControlServer implements AutoCloseable {
         } else if (view.settings().cap().directory().isEmpty()) {
             log.commit(ControlEntry.REPEATABLE, new Command.ShareCapWithDirectory());
         } else {
-            restores.awaitUpgrade(view);
+            restores.awaitUpgrade();
             restores.fetchIsps(view);
             lookups.refresh(view.settings());
             restores.awaitUnheard(view);

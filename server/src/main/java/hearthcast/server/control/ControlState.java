@@ -28,8 +28,11 @@ import tools.jackson.core.JacksonException;
 
 /** What control replicates. Any thread may read its {@link #view}. */
 final class ControlState implements StateMachine {
-    /** Of a state with {@link DirectoryStamps}, which 0.6.0 would drop. */
-    static final int IMAGE_FORMAT = 2;
+    /** Of a state whose log has the newest {@link ControlEntry#FORMAT}. */
+    static final int IMAGE_FORMAT = 3;
+
+    /** Of an earlier one with {@link DirectoryStamps}, which 0.6.0 would drop. */
+    private static final int STAMPED_IMAGE_FORMAT = 2;
 
     private static final int UNSTAMPED_IMAGE_FORMAT = 1;
     private static final String STARTING = "control is still starting";
@@ -91,6 +94,7 @@ final class ControlState implements StateMachine {
     private long lastStamp;
     private volatile @Nullable Image backup;
     private volatile Losses losses = Losses.NONE;
+    private volatile boolean hasNewestFormat;
 
     ControlState(Runnable onChange) {
         this.onChange = onChange;
@@ -113,6 +117,14 @@ final class ControlState implements StateMachine {
     @Nullable
     Image restored() {
         return backup;
+    }
+
+    /** That in which a leader writes entries. */
+    int format() {
+        View now = view;
+        return hasNewestFormat
+                ? ControlEntry.FORMAT
+                : now != null && now.settings.hasStamps() ? ControlEntry.STAMPED_FORMAT : ControlEntry.UNSTAMPED_FORMAT;
     }
 
     IspStore isps() {
@@ -139,7 +151,7 @@ final class ControlState implements StateMachine {
         byte[] json = new byte[command.remaining()];
         command.get(json);
         ControlEntry entry = Json.MAPPER.readValue(json, ControlEntry.class);
-        if (entry.format() != ControlEntry.FORMAT && entry.format() != ControlEntry.UNSTAMPED_FORMAT) {
+        if (entry.format() > ControlEntry.FORMAT || entry.format() < ControlEntry.UNSTAMPED_FORMAT) {
             throw new IllegalStateException("control's log has format " + entry.format() + ": upgrade this replica");
         }
         return Json.MAPPER.writeValueAsBytes(apply(entry, true));
@@ -180,6 +192,7 @@ final class ControlState implements StateMachine {
         view = null;
         backup = null;
         losses = Losses.NONE;
+        hasNewestFormat = false;
         if (json.length == 0) {
             return;
         }
@@ -189,7 +202,7 @@ final class ControlState implements StateMachine {
         } catch (JacksonException e) {
             throw new IOException("control's snapshot cannot be read", e);
         }
-        if (image.format != IMAGE_FORMAT && image.format != UNSTAMPED_IMAGE_FORMAT) {
+        if (image.format > IMAGE_FORMAT || image.format < UNSTAMPED_IMAGE_FORMAT) {
             throw new IOException("control's snapshot has format " + image.format + ": upgrade this replica");
         }
         restore(image);
@@ -198,6 +211,7 @@ final class ControlState implements StateMachine {
     void restore(Image image) {
         image.outcomes.forEach(this::remember);
         losses = image.losses.orElse(Losses.NONE);
+        hasNewestFormat = image.format == IMAGE_FORMAT;
         if (image.backedUpMs != 0) {
             backup = image;
             return;
@@ -213,7 +227,9 @@ final class ControlState implements StateMachine {
 
     private Image image(View now, long backedUpMs) {
         return new Image(
-                now.settings.hasStamps() ? IMAGE_FORMAT : UNSTAMPED_IMAGE_FORMAT,
+                hasNewestFormat
+                        ? IMAGE_FORMAT
+                        : now.settings.hasStamps() ? STAMPED_IMAGE_FORMAT : UNSTAMPED_IMAGE_FORMAT,
                 now,
                 titles.nextId(),
                 enrolled.nextSerial(),
@@ -235,7 +251,12 @@ final class ControlState implements StateMachine {
         if (restored != null) {
             return decideRestored(restored, entry);
         }
-        boolean hasStamps = entry.format() == ControlEntry.FORMAT;
+        hasNewestFormat |= entry.format() == ControlEntry.FORMAT;
+        if (entry.command() instanceof Command.Refound refound) {
+            refound(refound, entry.atMs());
+            return new Outcome(entry.request(), 0, 0, "");
+        }
+        boolean hasStamps = entry.format() >= ControlEntry.STAMPED_FORMAT;
         View unstamped = view;
         if (hasStamps && unstamped != null && !unstamped.settings.hasStamps()) {
             beginStamps(unstamped, entry.atMs());
@@ -244,7 +265,7 @@ final class ControlState implements StateMachine {
         long oldVersion = old == null ? 0 : old.version;
         long version = Math.max(Math.max(oldVersion + 1, entry.atMs()), outranked(entry.command(), oldVersion));
         try {
-            ServerSettings before = old == null ? found(entry.command(), version, hasStamps) : old.settings;
+            ServerSettings before = old == null ? found(entry, version) : old.settings;
             ServerSettings settings = before;
             long stamp = before.hasStamps() ? lastStamp + 1 : 0;
             CatalogRules catalog = new CatalogRules(titles, before, stamp);
@@ -253,7 +274,7 @@ final class ControlState implements StateMachine {
             }
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Resume _ -> {}
+                case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Refound _, Command.Resume _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))
@@ -370,6 +391,17 @@ final class ControlState implements StateMachine {
                 : losses.setBack(recoveries, titles.nextId(), true);
     }
 
+    /** Whatever has been done since a needless founding stays, and is merged like a backup. */
+    private void refound(Command.Refound command, long nowMs) {
+        // What stands in must be older than all that the servers know.
+        View left = Objects.requireNonNullElseGet(
+                view,
+                () -> new View(1, SettingsRules.found(command.blank(), 1).with(DirectoryStamps.after(0)), Map.of()));
+        backup = image(left, Math.max(1, nowMs));
+        view = null;
+        losses = losses.setBack(command.recoveries(), titles.nextId(), false);
+    }
+
     /** The pages take in what the servers know. The settings do so in one step, as control resumes. */
     private Outcome decideRestored(Image image, ControlEntry entry) {
         View was = image.view;
@@ -429,12 +461,19 @@ final class ControlState implements StateMachine {
         onChange.run();
     }
 
-    private static ServerSettings found(Command command, long version, boolean hasStamps) {
-        if (command instanceof Command.Found found) {
-            ServerSettings settings = SettingsRules.found(found, version);
-            return hasStamps ? settings.with(DirectoryStamps.after(version)) : settings;
+    /** A founding has an era of its own, so a server that knows of another keeps its copy of the directory. */
+    private ServerSettings found(ControlEntry entry, long version) {
+        if (!(entry.command() instanceof Command.Found found)) {
+            throw new BadInput(STARTING);
         }
-        throw new BadInput(STARTING);
+        ServerSettings settings = SettingsRules.found(found, version);
+        if (entry.format() < ControlEntry.FORMAT) {
+            return entry.format() == ControlEntry.STAMPED_FORMAT
+                    ? settings.with(DirectoryStamps.after(version))
+                    : settings;
+        }
+        lastStamp = Eras.after(0, entry.atMs(), version);
+        return settings.with(new DirectoryStamps(lastStamp, Map.of(), 0, Map.of()));
     }
 
     private long enrol(ClusterSpec spec, String region) {

@@ -49,6 +49,11 @@ final class Eras {
         return settings.stamps().map(DirectoryStamps::era).orElse(-1L);
     }
 
+    /** Whether this copy is in the era of its founding, and knows of no other. Foundings up to 0.7.0 had none of their own. */
+    static boolean isAsFounded(ServerSettings settings) {
+        return of(settings) > 0 && settings.stamps().orElseThrow().heard().isEmpty();
+    }
+
     /** An era's first, which is that of a cap that the operator states to resume. */
     static long stampOfResume(ServerSettings settings) {
         return of(settings) + 1;

@@ -57,13 +57,16 @@ final class RestoreMerge implements AutoCloseable {
 
     private final ClusterDir cluster;
     private final ControlLog log;
+    private final Upgrade upgrade;
+    private final Command.Found founding;
     private final AdminClient client;
     private final DirectoryFetcher fetcher;
     private final CopyMerge merge;
     private final Map<Long, View> fetched = new HashMap<>();
     private volatile @Nullable Word word;
     private volatile @Nullable String silence;
-    private volatile @Nullable String upgrade;
+    private volatile @Nullable String obstacle;
+
     private ClusterSpec configured;
 
     /** Since the loss, or the last look for unheard servers. */
@@ -72,7 +75,12 @@ final class RestoreMerge implements AutoCloseable {
     private long askedReplicasAtNs = System.nanoTime() - ASK_REPLICAS_EVERY.toNanos();
     private long askedUnheardAtNs = System.nanoTime();
 
-    RestoreMerge(ClusterDir cluster, ControlLog log) {
+    RestoreMerge(ClusterDir cluster, ControlLog log, Upgrade upgrade) {
+        this.upgrade = upgrade;
+        founding = new Command.Found(
+                cluster.spec(),
+                cluster.initialMasterKey(),
+                Sha256.ofToken(cluster.join().enrolmentToken()));
         this.cluster = cluster;
         this.configured = cluster.spec();
         this.log = log;
@@ -94,7 +102,7 @@ final class RestoreMerge implements AutoCloseable {
     /** Which servers it is waiting for after a loss, why, and the way on. Null before it has asked. For any thread. */
     @Nullable
     String silence() {
-        return upgrade != null ? upgrade : silence;
+        return obstacle != null ? obstacle : silence;
     }
 
     /**
@@ -103,7 +111,7 @@ final class RestoreMerge implements AutoCloseable {
      */
     void afterLoss(Image left) throws IOException, InterruptedException {
         View ours = left.view();
-        ServerSurvey<ServerStatus> survey = survey(ours);
+        ServerSurvey<ServerStatus> survey = survey(ours.settings());
         fetchFrom(survey);
         View newest = fetched.values().stream()
                 .filter(copy -> copy.version() > ours.version())
@@ -122,10 +130,8 @@ final class RestoreMerge implements AutoCloseable {
                     + " without them by stating the cap: `hearthcast control resume --cap-mbps MBPS`";
             return;
         }
-        upgrade = ours.settings().hasStamps()
-                ? null
-                : Upgrade.awaited(client, cluster.spec().controls());
-        if (upgrade != null) {
+        obstacle = ours.settings().hasStamps() ? null : upgrade.obstacleTo(ControlEntry.STAMPED_FORMAT);
+        if (obstacle != null) {
             return;
         }
         // An emptied server knows nothing, or only what it has copied from another.
@@ -220,7 +226,7 @@ final class RestoreMerge implements AutoCloseable {
         // One of 0.6.0 does not say since when it knows.
         ignorant.removeAll(those(
                 ignorant.stream().filter(server -> !mayBeAmong(server, unheard)).toList(),
-                survey(view),
+                survey(view.settings()),
                 status -> !status.has(DirectorySync.FIRST_VERSION)
                         || (status.sum(DirectorySync.FIRST_VERSION) > 0
                                 && status.sum(DirectorySync.FIRST_VERSION) < (double) resumedIn(view))));
@@ -259,32 +265,38 @@ final class RestoreMerge implements AutoCloseable {
         return (long) status.sum(Rollout.VERSION);
     }
 
-    /** A replica that has only yet to apply its log has no view either, and may be beside those of 0.6.0. */
-    void found(Command.Found founding) throws IOException, InterruptedException {
-        if (Upgrade.awaited(client, cluster.spec().controls()) == null) {
-            log.commitStamped(founding);
+    /** Founds a new cluster, unless the log or a server shows that it has run. A silent server shows it {@linkplain #afterSetback later}. */
+    void found() throws IOException, InterruptedException {
+        // A replica that has only yet to apply its log has no state either.
+        if (log.read(() -> log.state().view() != null || log.state().restored() != null)) {
+            return;
+        }
+        obstacle = upgrade.obstacleTo(ControlEntry.FORMAT);
+        if (obstacle != null) {
+            return;
+        }
+        if (log.hasLostEntries()
+                || survey(SettingsRules.found(founding, 0)).answers().values().stream()
+                        .anyMatch(status -> versionOf(status) > 0)) {
+            refound();
         } else {
-            log.commit(ControlEntry.REPEATABLE, founding);
+            log.commitIn(ControlEntry.FORMAT, founding);
         }
     }
 
-    /** Now and then, tries to {@link #beginStamps}. */
-    void awaitUpgrade(View view) throws IOException, InterruptedException {
+    private void refound() throws IOException, InterruptedException {
+        LOG.warn("This cluster has run before, and control's disks do not know it; taking its state from the servers");
+        log.commitIn(
+                ControlEntry.FORMAT,
+                new Command.Refound(founding, log.replica().health().recoveries()));
+    }
+
+    /** Now and then, tries to raise the log's format. */
+    void awaitUpgrade() throws IOException, InterruptedException {
         if (System.nanoTime() - askedReplicasAtNs >= ASK_REPLICAS_EVERY.toNanos()) {
             askedReplicasAtNs = System.nanoTime();
-            var _ = beginStamps(view);
+            var _ = upgrade.reach();
         }
-    }
-
-    /** Makes control give stamps, if no replica of 0.6.0 is left. Returns whether it does. */
-    boolean beginStamps(View view) throws IOException, InterruptedException {
-        if (!view.settings().hasStamps()) {
-            if (Upgrade.awaited(client, cluster.spec().controls()) != null) {
-                return false;
-            }
-            log.commitStamped(new Command.Barrier());
-        }
-        return true;
     }
 
     /** {@code join.json} may be all that is left of a change of the enrolment token. */
@@ -367,7 +379,7 @@ final class RestoreMerge implements AutoCloseable {
         if (isps.lacking(hashes).isEmpty()) {
             return;
         }
-        for (Server server : survey(view).answers().keySet()) {
+        for (Server server : survey(view.settings()).answers().keySet()) {
             try {
                 for (String hash : isps.lacking(hashes)) {
                     byte[] piece = IspPieces.fetch(client.withTimeout(TIMEOUT), server.adminUri(), hash);
@@ -381,7 +393,7 @@ final class RestoreMerge implements AutoCloseable {
 
     /** For a server or home that was away when control resumed. */
     void afterSetback(View view) throws IOException, InterruptedException {
-        Map<Server, ServerStatus> answers = survey(view).answers();
+        Map<Server, ServerStatus> answers = survey(view.settings()).answers();
         SortedMap<Long, Server> byVersion = new TreeMap<>(Comparator.reverseOrder());
         answers.forEach((server, status) -> byVersion.put(versionOf(status), server));
         byVersion.keySet().removeIf(version -> version == 0 || version == view.version());
@@ -393,7 +405,10 @@ final class RestoreMerge implements AutoCloseable {
                     && theirs != null
                     && (theirs.version() > now.version()
                             || now.settings().hasNotHeard(theirs.settings(), theirs.version()))) {
-                if (beginStamps(now)) {
+                if (Eras.isAsFounded(now.settings())
+                        && now.settings().hasNotHeard(theirs.settings(), theirs.version())) {
+                    refound();
+                } else if (upgrade.reach(ControlEntry.STAMPED_FORMAT)) {
                     LOG.warn(
                             "Catching up with version {} of the directory, which {} holds",
                             theirs.version(),
@@ -431,9 +446,9 @@ final class RestoreMerge implements AutoCloseable {
                 servers.stream().map(Server::hostAndPort).distinct().count());
     }
 
-    private ServerSurvey<ServerStatus> survey(View view) {
+    private ServerSurvey<ServerStatus> survey(ServerSettings settings) {
         configured = cluster.specNow();
-        return ServerSurvey.of(client, servers(view.settings()), TIMEOUT);
+        return ServerSurvey.of(client, servers(settings), TIMEOUT);
     }
 
     /** Servers may have been added or moved since these were made, so this host's own file counts too. */

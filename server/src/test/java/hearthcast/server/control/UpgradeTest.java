@@ -23,13 +23,13 @@ class UpgradeTest {
             AdminClient client = running.add(AdminClient.server(dir));
             upgrade(running.add(AdminServer.start(dir, replicas.get(0))));
             AdminServer old = running.add(AdminServer.start(dir, replicas.get(1)));
-            assertThat(Upgrade.awaited(client, replicas)).contains("control-1, control-2");
+            assertThat(Upgrade.commonFormat(client, replicas)).isZero();
 
             upgrade(running.add(AdminServer.start(dir, replicas.get(2))));
-            assertThat(Upgrade.awaited(client, replicas)).contains("control-1");
+            assertThat(Upgrade.commonFormat(client, replicas)).isZero();
 
             upgrade(old);
-            TestCluster.eventually("all answer", () -> Upgrade.awaited(client, replicas) == null);
+            TestCluster.eventually("all answer", () -> Upgrade.commonFormat(client, replicas) == ControlEntry.FORMAT);
         }
     }
 
