@@ -290,6 +290,12 @@ public final class PublishCommand extends OperatorCommand {
         if (last == LiveChannel.State.ENDED && !oneCopy) {
             destination.awaitSecondCopy(title, err()::println);
         }
+        if (last == LiveChannel.State.ENDED && channel.hasPastToJoin()) {
+            last = LiveLoop.run(channel, () -> control.listing().titleNamed(title), err(), () -> {});
+            if (last == LiveChannel.State.ENDED && !oneCopy) {
+                destination.awaitSecondCopy(title, err()::println);
+            }
+        }
     }
 
     private void tellOfFormerTops(Destination destination, String title, List<String> entries) {

@@ -5,6 +5,7 @@ import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
 import hearthcast.core.catalog.Title;
+import hearthcast.publisher.channel.ListingGate.Ground;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
 import hearthcast.publisher.live.LiveEnv;
@@ -100,6 +101,7 @@ public final class LiveChannel {
     private final Consumer<String> notices;
     private final Rivals rivals;
     private final Reunion reunion;
+    private final ListingGate gate;
 
     private volatile @Nullable Title title;
     private volatile @Nullable Listed listed;
@@ -137,6 +139,9 @@ public final class LiveChannel {
 
     /** Whether the channel has ended without its prologue. */
     private boolean isRecordingShort;
+
+    /** The one that it has ended without, and does not stay for. */
+    private @Nullable Prologue unawaited;
 
     private long doubtedMs = Long.MAX_VALUE;
     private long sinceMs = Long.MAX_VALUE;
@@ -189,10 +194,10 @@ public final class LiveChannel {
         this.notices = notices;
         this.rivals = new Rivals(destination.fence());
         this.reunion = new Reunion(destination, name, env, notices);
+        this.gate = new ListingGate(destination, name);
         this.stream = newStream();
         this.lookout = stream.newLookout();
-        this.starting =
-                standby ? null : new LiveStart(destination, name, env.calendar(), stream, this::newStream, notices);
+        this.starting = standby ? null : new LiveStart(gate, env, stream, this::newStream, notices);
     }
 
     /** After a silence this long, a standby may have taken over. */
@@ -273,7 +278,11 @@ public final class LiveChannel {
             throw unwelcome;
         }
         sinceMs = Math.min(sinceMs, nowMs);
-        if (state == State.ENDED) {
+        if ((state != State.ENDED || isRecordingShort)
+                && destination.catalogue().isRemoved(name)) {
+            state = State.WITHDRAWN;
+            isRecordingShort = false;
+        } else if (state == State.ENDED) {
             isRecordingShort = isRecordingShort && !reunion.completeRecording(stream.live(), nowMs);
         } else {
             followCatalogue(nowMs);
@@ -285,6 +294,20 @@ public final class LiveChannel {
     private void end(@Nullable Prologue lacking) {
         state = State.ENDED;
         isRecordingShort = lacking != null && lacking.isWorthStayingFor(destination.fence());
+        unawaited = isRecordingShort ? null : lacking;
+    }
+
+    /**
+     * Call last, since origins may have returned since the end. Tells whether one of them may have some of the recording. Further polls
+     * then join that to it.
+     */
+    public boolean hasPastToJoin() {
+        end(unawaited);
+        if (unawaited != null) {
+            notices.accept("An origin that is out of reach may have more of " + name
+                    + "'s recording. Run this again once it is back");
+        }
+        return isRecordingShort;
     }
 
     private void step(long nowMs) throws IOException {
@@ -298,6 +321,10 @@ public final class LiveChannel {
         } catch (Superseded _) {
             giveWay(title, nowMs);
         } catch (BadInput | UncheckedIOException e) {
+            if (destination.catalogue().isRemoved(name)) {
+                state = State.WITHDRAWN;
+                return;
+            }
             if (state == State.PUBLISHING || (state == State.STANDING_BY && e instanceof Unauthorized)) {
                 throw new IOException(e.getMessage(), e);
             }
@@ -310,7 +337,7 @@ public final class LiveChannel {
         if (next != null) {
             if (stream.prepare(nowMs) && stream.hasNews(nowMs)) {
                 // No standby can claim an edition that an origin does not vouch for.
-                list(stream, next, new Predecessor(idOf(title)), nowMs);
+                list(stream, next, new Predecessor(idOf(title)), Ground.UNFINISHED, nowMs);
             }
             return;
         }
@@ -355,7 +382,7 @@ public final class LiveChannel {
     private void reunite(LiveStream whole, long nowMs) throws IOException {
         reunited = null;
         if (whole.prepare(nowMs) && whole.hasNews(nowMs)) {
-            list(whole, whole.edition(), new Predecessor(idOf(title)), nowMs);
+            list(whole, whole.edition(), new Predecessor(idOf(title)), Ground.UNFINISHED, nowMs);
             notices.accept(name + " has its past again, in a new edition");
         } else {
             reunited = whole;
@@ -400,10 +427,10 @@ public final class LiveChannel {
     }
 
     /** Sends the window of the edition that the stream has moved to, and lists that in place of the present one. */
-    private void list(LiveStream moved, Title next, Predecessor after, long nowMs) throws IOException {
+    private void list(LiveStream moved, Title next, Predecessor after, Ground ground, long nowMs) throws IOException {
         moved.poll(destination, nowMs);
         Title own = written(next);
-        destination.catalogue().list(next, after);
+        gate.list(next, moved.described().tracks(), after, ground);
         stream = moved;
         stream.writeInTerm(0);
         title = own;
@@ -484,7 +511,8 @@ public final class LiveChannel {
             }
         } else if ((begun && stream.hasEdition()) || (isTimeToStart(nowMs) && isReady(nowMs) && !findsRunning(nowMs))) {
             try {
-                title = written(stream.offer(destination, name, replaced, nowMs));
+                Ground ground = lookout.isSeenToRun() ? Ground.ANOTHER_EVENT : Ground.UNFINISHED;
+                title = written(stream.offer(gate, replaced, ground, nowMs));
             } catch (Superseded e) {
                 onMoved(nowMs);
                 destination.catalogue().discard(stream.described().id(), e);
@@ -501,7 +529,7 @@ public final class LiveChannel {
     /** The encoder first gets the usual time to return, as with the next event. */
     private void leaveRecording(LiveStart start, long nowMs) {
         tellOnce(stream.source().hasEnded() ? "" : LiveStart.waitsToReplace(name));
-        if (stream.isEnding(nowMs)) {
+        if (stream.isEnding(nowMs) && !start.isRestoring()) {
             notices.accept(name + " has this event's recording, which stays; unpublish it first to start afresh");
             end(start.prologueLeft());
         }
@@ -705,7 +733,7 @@ public final class LiveChannel {
                 stream.poll(destination, nowMs, () -> mayEnd(nowMs));
             } else if (fresh != null && nowMs - fresh.askedMs <= SPARE_LASTS_MS) {
                 notices.accept(notice + " in a new edition, since an origin is out of reach or has restarted");
-                list(stream, stream.moveTo(fresh.id), fresh.after, nowMs);
+                list(stream, stream.moveTo(fresh.id), fresh.after, groundOfTakeover(), nowMs);
             } else {
                 onMoved(nowMs);
             }
@@ -715,12 +743,17 @@ public final class LiveChannel {
         }
     }
 
+    private Ground groundOfTakeover() {
+        return leaps && lookout.hasEnded() && !lookout.isSeenToRun() ? Ground.LEFTOVER : Ground.UNFINISHED;
+    }
+
     /** Unless it first has to adopt the index again, with a leap. That waits as long as the other publisher may be waiting. */
     private void askForEdition(int watched, long nowMs) throws IOException {
         Predecessor after = leaps
                 ? new Predecessor(watched)
                 : stream.source().wroteAdopted() ? rivals.ifLastWriter(watched, stream.adoptedTerm()) : null;
         if (after != null) {
+            gate.check(groundOfTakeover());
             spare = new Spare(destination.catalogue().beginTakeover(name), after, nowMs);
         } else if (nowMs - sinceMs >= RETURN_MS
                 || !stream.keepsPast(2 * RETURN_MS)
@@ -732,14 +765,12 @@ public final class LiveChannel {
 
     /** Throws {@link BadInput} if players could not follow this publisher on from it. */
     private PageCache.@Nullable Packed newestIndex(long nowMs) throws IOException {
-        PageCache.Packed packed;
-        try {
-            packed = pages.read(destination, newest);
-        } catch (Pager.Missing e) {
+        PageCache.Packed packed = pages.read(destination, newest);
+        if (packed != null && !packed.isWhole() && !packed.head().hasEnded()) {
             if (nowMs - sinceMs < RETURN_MS) {
-                throw e;
+                throw new IOException("a page of " + name + "'s past is on no origin in reach");
             }
-            return null; // The channel cannot wait for good, and goes on as if the index were lost.
+            return null; // The channel cannot wait for good. What is left of its past is joined to it later.
         }
         TitleIndex index = packed == null ? null : packed.head();
         if (index != null && !index.hasEnded() && !index.playlists().keySet().containsAll(stream.entries())) {
@@ -752,25 +783,22 @@ public final class LiveChannel {
     private boolean adopt(Title watched, long nowMs) throws IOException {
         PageCache.Packed stored = newestIndex(nowMs);
         known = stored == null ? known : stored;
+        if ((stored == null || !stored.head().hasEnded()) && gate.isEndHidden(watched)) {
+            leave(watched, true, null, nowMs);
+            return false;
+        }
         if (stored == null && nowMs - sinceMs < START_GRACE_MS) {
             return false; // A publisher that is well needs this long to find that its edition is lost.
         }
-        TitleIndex index = known == null ? null : known.whole();
+        TitleIndex index = known == null ? null : known.index();
         boolean isAway = index == null && !destination.store().isLost(watched.id());
         if (isAway && nowMs - sinceMs < RETURN_MS) {
             return false;
         }
         // With no index to go on from, it begins another programme.
         if (index == null || index.hasEnded()) {
-            boolean isOver = index != null && sawItRun && !isEncoderRunning();
-            endedId = watched.id();
-            title = isOver ? watched : null;
             unread = isAway ? new Prologue(watched.id(), Prologue.Kind.STOOD_BY_FOR) : null;
-            state = State.STARTING;
-            if (isOver) {
-                end(Prologue.of(index));
-            }
-            onMoved(nowMs);
+            leave(watched, index != null, Prologue.of(index), nowMs);
             return false;
         }
         leaps |= stored == null;
@@ -789,6 +817,18 @@ public final class LiveChannel {
                 nowMs);
         adopted = true;
         return true;
+    }
+
+    /** It ends with a channel that it saw run, unless its encoder goes on. Otherwise it waits to begin the next programme. */
+    private void leave(Title watched, boolean hasEnded, @Nullable Prologue lacking, long nowMs) {
+        boolean isOver = hasEnded && sawItRun && !isEncoderRunning();
+        endedId = watched.id();
+        title = isOver ? watched : null;
+        state = State.STARTING;
+        if (isOver) {
+            end(lacking);
+        }
+        onMoved(nowMs);
     }
 
     private LiveStream newStream() {

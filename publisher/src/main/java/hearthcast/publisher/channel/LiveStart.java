@@ -1,11 +1,12 @@
 package hearthcast.publisher.channel;
 
 import hearthcast.BadInput;
-import hearthcast.client.index.Pages;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.core.catalog.Title;
+import hearthcast.publisher.channel.ListingGate.Ground;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Leap;
+import hearthcast.publisher.live.LiveEnv;
 import hearthcast.publisher.upload.Claim;
 import hearthcast.publisher.upload.Destination;
 import hearthcast.publisher.upload.Superseded;
@@ -13,8 +14,10 @@ import hearthcast.server.control.Predecessor;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +38,11 @@ final class LiveStart {
     /** @param isClaimed whether its publisher has been shut out, and had written nothing but {@code newest} */
     private record Running(Title title, TitleIndex index, Map<Integer, Long> newest, boolean isClaimed) {}
 
+    private final ListingGate gate;
     private final Destination destination;
     private final String name;
     private final InstantSource calendar;
+    private final Executor background;
     private final Supplier<LiveStream> streams;
     private final Consumer<String> notices;
 
@@ -46,8 +51,11 @@ final class LiveStart {
     private boolean leaps;
     private boolean hasSoughtRecording;
     private @Nullable Recording recording;
-    /** Why nothing is known of what the recording has. */
-    private Pager.@Nullable Missing missingPage;
+    /** Why not all is known of what the recording has. */
+    private @Nullable IOException doubt;
+
+    private @Nullable Restoration restoration;
+    private boolean hasRestoredPages;
 
     /** The recording that it has repeated, once the encoder turns out to have all of that and more. */
     private @Nullable Recording lacking;
@@ -55,21 +63,19 @@ final class LiveStart {
     private long lackingSinceMs;
     /** Whether its encoder has the rest of the channel's event, however long ago that was left. */
     private boolean finishesEvent;
-    /** Whether an origin that is out of reach may have the channel's end. */
-    private boolean isEndHidden;
+    /** Whether its encoder has been seen to make a segment. */
+    private boolean hasRun;
+    /** The edition whose recording has nothing in common with what its encoder lists. */
+    private int otherEvent = -1;
     /** The channel's edition, if the last look for its index found that or a page out of reach. */
     private @Nullable Prologue unread;
 
-    LiveStart(
-            Destination destination,
-            String name,
-            InstantSource calendar,
-            LiveStream first,
-            Supplier<LiveStream> streams,
-            Consumer<String> notices) {
-        this.destination = destination;
-        this.name = name;
-        this.calendar = calendar;
+    LiveStart(ListingGate gate, LiveEnv env, LiveStream first, Supplier<LiveStream> streams, Consumer<String> notices) {
+        this.gate = gate;
+        this.destination = gate.destination();
+        this.name = gate.name();
+        this.calendar = env.calendar();
+        this.background = env.background();
         this.stream = first;
         this.streams = streams;
         this.notices = notices;
@@ -85,46 +91,77 @@ final class LiveStart {
 
     /** Call when {@link #stream} is ready. Whether it has only repeated the recording so far. If not, it may now be another stream. */
     boolean repeatsRecording(long nowMs) throws IOException {
+        hasRun |= isEncoderRunning();
         if (!hasSoughtRecording) {
-            recording = isEncoderRunning() ? null : findRecording();
+            recording = hasRun ? null : findRecording();
             hasSoughtRecording = true;
         }
         Recording last = recording;
         if (last == null) {
             return false;
         }
-        if (missingPage != null && stream.source().hasEnded()) {
-            // It may only be out of reach, and the encoder may list less than the recording has.
-            throw new IOException(
-                    missingPage.getMessage() + ". Start the origins and run this again, or unpublish " + name
-                            + " to publish only what the encoder lists.",
-                    missingPage);
-        }
-        boolean repeats = !isEncoderRunning();
         last.meet(stream.dropTaken());
+        if (doubt != null && stream.source().hasEnded()) {
+            Restoration tried = restore(last, nowMs);
+            if (tried.isBusy()) {
+                return true;
+            } else if (!tried.hasRestored() || hasRestoredPages) {
+                throw doubt;
+            }
+            hasRestoredPages = true;
+            startOver();
+            return false;
+        }
+        boolean repeats = !hasRun;
         if (stream.source().hasEnded() && (!stream.source().hasUntaken() || stream.isEnding(nowMs))) {
-            finishesEvent = last.isOfSameEvent();
-            if (!finishesEvent
-                    && (stream.source().hasUntaken() || stream.source().problem() != null)) {
-                throw new IOException("some of the encoder's files cannot be read, so it may have the event that "
-                        + name + " has recorded. Run this again once they can, or unpublish it to start afresh.");
-            }
-            repeats = finishesEvent && last.hasEnded();
-            if (repeats && stream.isEnding(nowMs) && last.gainsByReplacement(destination.store())) {
-                notices.accept(name + "'s recording lacks some of what the encoder lists; sending all of that");
-                lacking = last;
-                lackingSinceMs = nowMs;
-                repeats = false;
-            } else if (repeats && stream.isEnding(nowMs) && last.differsEarlier()) {
-                throw new BadInput("the encoder has the last segment of " + name
-                        + "'s recording, but others before it. To replace the recording, unpublish it first.");
-            }
+            repeats = compare(last, nowMs);
         }
         if (!repeats) {
             recording = null;
             stream = streams.get().awaiting(lacking == null ? null : lacking.prologue());
         }
         return repeats;
+    }
+
+    /** Once all that a finished encoder lists has been read. Tells whether the recording stays. */
+    private boolean compare(Recording last, long nowMs) throws IOException {
+        finishesEvent = last.isOfSameEvent();
+        if (!finishesEvent && (stream.source().hasUntaken() || stream.source().problem() != null)) {
+            throw new IOException("some of the encoder's files cannot be read, so it may have the event that " + name
+                    + " has recorded. Run this again once they can, or unpublish it to start afresh.");
+        }
+        if (finishesEvent ? !last.hasEnded() : !last.sharesPictures()) {
+            otherEvent = last.hasEnded() ? last.edition() : -1;
+            return false;
+        }
+        if (!stream.isEnding(nowMs)) {
+            return true;
+        }
+        if (restoration == null && last.gainsByReplacement(destination.store())) {
+            notices.accept(name + "'s recording lacks some of what the encoder lists; sending all of that");
+            lacking = last;
+            lackingSinceMs = nowMs;
+            return false;
+        }
+        if (!restore(last, nowMs).isBusy() && (!finishesEvent || last.differsEarlier())) {
+            throw new BadInput("the encoder has some of " + name + "'s recording, but others "
+                    + (finishesEvent ? "before its last segment" : "in place of its end")
+                    + ". To replace the recording, unpublish it first.");
+        }
+        return true;
+    }
+
+    private Restoration restore(Recording last, long nowMs) throws IOException {
+        if (restoration == null) {
+            restoration = new Restoration(destination.store(), last, stream, background, nowMs);
+        }
+        restoration.poll(nowMs);
+        return restoration;
+    }
+
+    /** Whether it is still asking for what origins have lost of the recording that it has repeated. */
+    boolean isRestoring() {
+        return restoration != null && restoration.isBusy();
     }
 
     /** What the recording that it has repeated still lacks. */
@@ -163,7 +200,8 @@ final class LiveStart {
             }
             throw e;
         }
-        destination.catalogue().list(stream.described(), new Predecessor(old.edition()));
+        Title whole = stream.described();
+        gate.list(whole, whole.tracks(), new Predecessor(old.edition()), Ground.CONTAINS_RECORDING);
         notices.accept(name + "'s recording now has all that the encoder lists, in a new edition");
         return false;
     }
@@ -179,29 +217,32 @@ final class LiveStart {
             return null;
         }
         TitleIndex head = LiveStream.readHead(destination, destination.store().newest(title.id()));
-        isEndHidden = stream.source().hasEnded()
-                && (head == null || !head.hasEnded())
-                && !destination.fence().isCurrentAtAllKeepers(title.id());
-        if (head == null
-                || !(head.hasEnded() || isAbandoned(title, head))
-                || !head.playlists().keySet().containsAll(stream.entries())) {
+        if ((head == null || !head.hasEnded()) && gate.isEndHidden(title)) {
+            doubt = gate.hiddenEnd();
+            return new Recording(title.id(), new TitleIndex("", Map.of(), Map.of(), List.of()));
+        }
+        if (head == null || !(head.hasEnded() || isAbandoned(title, head))) {
+            return null;
+        }
+        if (!head.playlists().keySet().containsAll(stream.entries())) {
+            otherEvent = head.hasEnded() ? title.id() : -1;
             return null;
         }
         try {
             return new Recording(title.id(), Pager.whole(head, title.id(), destination.store()::read));
         } catch (Pager.Missing e) {
-            missingPage = e;
-            return new Recording(title.id(), head.with(Map.of(), Map.of(), Map.of(), Pages.NONE));
+            // It may only be out of reach, and the encoder may list less than the recording has.
+            doubt = new IOException(
+                    e.getMessage() + ". Start the origins and run this again, or unpublish " + name
+                            + " to publish only what the encoder lists.",
+                    e);
+            return Recording.ofPages(title.id(), head);
         }
     }
 
-    /** Call before anything that drops the channel's past. Nobody is waiting for an encoder that has finished. */
-    private void requireNoHiddenEnd() throws IOException {
-        if (isEndHidden && stream.source().hasEnded()) {
-            throw new IOException(
-                    "the encoder has finished, and an origin that is out of reach may have more of " + name
-                            + "'s recording than it lists. Start the origins and run this again, or unpublish it to start afresh.");
-        }
+    /** That of an edition which does without whatever it could not read of the channel. */
+    private Ground ground() {
+        return stream.source().hasEnded() && !hasRun ? Ground.LEFTOVER : Ground.UNFINISHED;
     }
 
     private boolean isAbandoned(Title title, TitleIndex index) throws IOException {
@@ -215,43 +256,55 @@ final class LiveStart {
     /** Call when {@link #stream} is ready. Gives the edition that it has listed, or null if that is now another stream. */
     @Nullable
     Title proceed(long nowMs) throws IOException {
-        Running from = running;
-        if (from == null) {
-            running = findRunning();
-            if (running != null) {
-                return adopt(running, nowMs);
-            }
-            requireNoHiddenEnd();
-            if (!Objects.equals(unread, stream.prologue())) {
-                stream = streams.get().awaiting(unread);
-                return null;
-            }
-            if (unread != null) {
-                notices.accept(Reunion.begins(name));
-            }
-            return stream.start(destination, name, nowMs);
+        try {
+            return running == null ? begin(nowMs) : carryOn(running, nowMs);
+        } catch (Superseded _) {
+            // A second seal could drive the same standby ahead of it again.
+            leaps |= running != null;
+            startOver();
+            return null;
         }
+    }
+
+    private @Nullable Title begin(long nowMs) throws IOException {
+        running = findRunning();
+        if (running != null) {
+            return adopt(running, nowMs);
+        }
+        boolean isCompared = !hasRun && otherEvent >= 0;
+        Ground ground = hasRun || isCompared ? Ground.ANOTHER_EVENT : ground();
+        gate.check(ground);
+        if (!Objects.equals(unread, stream.prologue())) {
+            stream = streams.get().awaiting(unread);
+            return null;
+        }
+        if (unread != null) {
+            notices.accept(Reunion.begins(name));
+        }
+        return stream.start(gate, isCompared ? new Predecessor(otherEvent) : null, ground, nowMs);
+    }
+
+    private @Nullable Title carryOn(Running from, long nowMs) throws IOException {
         Predecessor after = leaps ? new Predecessor(from.title.id()) : ifNumbersAreFree(from);
         if (after == null) {
-            requireNoHiddenEnd();
+            gate.check(ground());
             leaps = true;
             return adopt(from, nowMs);
         }
         notices.accept(name + " is running, so its players carry on; unpublish it first to start afresh");
         stream.moveTo(destination.catalogue().newTitleId(name));
-        try {
-            return stream.start(destination, name, after, nowMs);
-        } catch (Superseded _) {
-            // A second seal could drive the same standby ahead of it again.
-            leaps = true;
-            return startOver();
-        }
+        return stream.start(gate, after, leaps ? ground() : Ground.UNFINISHED, nowMs);
     }
 
-    private @Nullable Title startOver() {
+    /** The channel is no longer as it was found. */
+    private void startOver() {
         running = null;
+        hasSoughtRecording = false;
+        hasRun = false;
+        otherEvent = -1;
+        doubt = null;
+        restoration = null;
         stream = streams.get();
-        return null;
     }
 
     /** Null if players may have had, or may yet get, other segments under the numbers that follow the adopted index. */
@@ -274,6 +327,7 @@ final class LiveStart {
     private @Nullable Running findRunning() throws IOException {
         Title title = destination.catalogue().currentNow(name);
         unread = null;
+        otherEvent = title != null && title.id() == otherEvent ? otherEvent : -1;
         Running seen = title == null || !title.live()
                 ? null
                 : read(title, destination.store().newest(title.id()), false);
@@ -287,16 +341,13 @@ final class LiveStart {
             unread = destination.store().isLost(title.id()) ? null : new Prologue(title.id(), Prologue.Kind.UNREAD);
             return null;
         }
-        if (head.hasEnded() || (isAbandoned(title, head) && !finishesEvent)) {
+        if (head.hasEnded() || gate.isEndHidden(title) || (isAbandoned(title, head) && !finishesEvent)) {
             return null;
         }
         try {
             TitleIndex index = Pager.whole(head, title.id(), destination.store()::read);
             return stream.source().canFollow(index) ? new Running(title, index, newest, isClaimed) : null;
-        } catch (Pager.Missing e) {
-            if (destination.fence().areKeepersInReach(title.id())) {
-                throw e;
-            }
+        } catch (Pager.Missing _) {
             unread = new Prologue(title.id(), Prologue.Kind.UNREAD);
             return null;
         }

@@ -11,6 +11,7 @@ import hearthcast.common.process.Ambient;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Track;
+import hearthcast.publisher.channel.ListingGate.Ground;
 import hearthcast.publisher.live.Adoption;
 import hearthcast.publisher.live.Joint;
 import hearthcast.publisher.live.Leap;
@@ -250,39 +251,36 @@ public final class LiveStream {
 
     /** Sends the first window and lists the title, as a new programme. What it cannot finish sending is deleted. */
     public Title start(Destination destination, String name, long nowMs) throws IOException {
-        return start(destination, name, null, nowMs);
+        return start(new ListingGate(destination, name), null, Ground.ANOTHER_EVENT, nowMs);
     }
 
     /** @param after what it carries on, if it has moved to an edition */
-    Title start(Destination destination, String name, @Nullable Predecessor after, long nowMs) throws IOException {
+    Title start(ListingGate gate, @Nullable Predecessor after, Ground ground, long nowMs) throws IOException {
         try {
-            return offer(destination, name, after, nowMs);
+            return offer(gate, after, ground, nowMs);
         } catch (IOException e) {
             if (!unsent.isEmpty()) {
-                destination.catalogue().discard(listing().title().id(), e);
+                gate.destination().catalogue().discard(listing().title().id(), e);
             }
             throw e;
         }
     }
 
     /** The same, but after a failure the next call takes up where it left off. */
-    Title offer(Destination destination, String name, @Nullable Predecessor after, long nowMs) throws IOException {
+    Title offer(ListingGate gate, @Nullable Predecessor after, Ground ground, long nowMs) throws IOException {
+        Destination destination = gate.destination();
         if (!hasEdition()) {
             if (playableSinceMs == null && !prepare(nowMs) && playableSinceMs == null) {
                 throw Objects.requireNonNullElse(
                         problem(), new BadInput(entries().getFirst() + " lists no segments"));
             }
-            begin(destination, name, nowMs);
+            begin(destination, gate.name(), nowMs);
         }
         if (published.isEmpty()) {
             snapshot(destination, nowMs);
         }
         flush(destination, nowMs);
-        if (after == null) {
-            destination.catalogue().list(listing().title());
-        } else {
-            destination.catalogue().list(listing().title(), after);
-        }
+        gate.list(edition(), described().tracks(), after, ground);
         destination.catalogue().awaitPlayers();
         isListed = true;
         return listing().title();
@@ -340,6 +338,11 @@ public final class LiveStream {
         pager.adopt(index);
         live.stayBehindAs(index.notes());
         live.reserveTracks(title.tracks().size());
+        index.keys(title.id())
+                .mapToInt(SegmentKey::track)
+                .filter(track -> track != TrackLayout.KEY_TRACK)
+                .max()
+                .ifPresent(track -> live.reserveTracks(track + 1));
         live.files.adopt(index.inheritedFrom(title.id()), longestPlaylistMs(index));
         for (long key : newest.values()) {
             int track = SegmentKey.track(key);

@@ -183,7 +183,7 @@ final class Pager {
         return piece;
     }
 
-    static byte[] read(Piece page, int edition, Reader origins) throws IOException {
+    private static byte[] read(Piece page, int edition, Reader origins) throws IOException {
         byte[] content = origins.read(page.key(edition));
         if (content == null || !page.matches(content)) {
             throw new Missing(page.key(edition));

@@ -1,5 +1,6 @@
 package hearthcast.publisher.channel;
 
+import hearthcast.client.index.Pages;
 import hearthcast.client.index.Piece;
 import hearthcast.client.index.TitleIndex;
 import hearthcast.client.index.TrackLayout;
@@ -11,6 +12,7 @@ import hearthcast.publisher.read.Reference;
 import hearthcast.publisher.upload.EditionPart;
 import hearthcast.publisher.upload.EditionStore;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The media of a channel that has ended or been abandoned, by which a later publisher tells whether its encoder has the same event. */
@@ -32,11 +35,15 @@ final class Recording {
     }
 
     private final int edition;
+    private final TitleIndex index;
     private final Set<Long> keys = new HashSet<>();
     private final Set<Mark> marks = new HashSet<>();
 
     /** Without those that are only kept for players who are behind. */
     private final Set<Mark> listed = new HashSet<>();
+
+    /** Without sound and subtitles, in which two events may be equally silent. */
+    private final Set<Mark> pictures = new HashSet<>();
 
     /** By segment, its keys and map, and then an MPD's. An encoder that restarts may write others under the same names. */
     private final Map<Mark, Set<Mark>> playedWith = new HashMap<>();
@@ -57,15 +64,25 @@ final class Recording {
     Recording(int edition, TitleIndex index) {
         int top = index.rungs().isEmpty() ? Track.NONE : index.rungs().getLast().track();
         this.edition = edition;
+        this.index = index;
         this.prologue = Prologue.of(index);
+        List<Integer> rungs = index.rungs().stream()
+                .filter(rung -> rung.kbps() > 0)
+                .map(TitleIndex.Rung::track)
+                .toList();
         // A prologue's sequences may be the higher ones.
         int firstOwn = Integer.parseInt(index.notes().getOrDefault(Reunion.JOINED_NOTE, "0"));
         Set<String> named = new HashSet<>();
+        Map<String, Map<Long, Long>> segments = new HashMap<>();
         index.playlists().forEach((path, text) -> {
             if (text.contains("#EXTINF")) {
                 Playlist playlist = PublishedNames.read(path, text);
                 playlist.references().map(Reference::path).forEach(named::add);
-                noteKeysAndMaps(playlist, index);
+                playlist.segments().stream()
+                        .flatMap(segment -> Stream.ofNullable(segment.reference()))
+                        .forEach(file -> segments.computeIfAbsent(file.path(), _ -> new HashMap<>())
+                                .put(file.offset(), file.length()));
+                noteKeysAndMaps(playlist);
             }
         });
         for (var entry : index.files().entrySet()) {
@@ -75,6 +92,9 @@ final class Recording {
                         .filter(piece -> piece.inline() != null)
                         .forEach(piece -> initializations.add(Mark.of(piece)));
             }
+            boolean isOfMpd = entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)
+                    && !entry.getKey().endsWith(TrackLayout.LIVE_MPD_INITIALIZATION);
+            noteAside(file, isOfMpd ? Map.of(0L, Reference.WHOLE) : segments.getOrDefault(entry.getKey(), Map.of()));
             List<Piece> media =
                     file.stream().filter(piece -> isMedia(piece.track())).toList();
             for (Piece piece : media) {
@@ -83,6 +103,9 @@ final class Recording {
                 boolean isRecut = piece.offset() < 0 || (media.size() == 1 && file.size() > 1);
                 Mark mark = isRecut ? new Mark(file.getLast().end(), Piece.UNCHECKED) : Mark.of(piece);
                 marks.add(mark);
+                if (rungs.isEmpty() || rungs.contains(piece.track())) {
+                    pictures.add(mark);
+                }
                 if (named.contains(entry.getKey()) || entry.getKey().startsWith(TrackLayout.LIVE_MPD_FOLDER)) {
                     listed.add(mark);
                 }
@@ -97,8 +120,38 @@ final class Recording {
         hasLeapt = index.notes().containsKey(LEAP_NOTE);
     }
 
+    /** Of one whose pages cannot all be read, it knows only those, as if they were its files. */
+    static Recording ofPages(int edition, TitleIndex head) {
+        Map<String, List<Piece>> pages = new HashMap<>();
+        head.pages().pieces().forEach(page -> pages.put("hearthcast-page-" + page.sequence(), List.of(page)));
+        return new Recording(edition, head.with(Map.of(), pages, Map.of(), Pages.NONE));
+    }
+
+    /**
+     * A segment whose number was used lies on the asset track.
+     *
+     * @param lengths of the file's segments, by offset
+     */
+    private void noteAside(List<Piece> file, Map<Long, Long> lengths) {
+        for (Piece piece : file) {
+            Long stated = lengths.get(piece.offset());
+            if (stated != null && piece.track() == TrackLayout.ASSET_TRACK) {
+                long length = stated == Reference.WHOLE ? file.getLast().end() : stated;
+                Mark mark = length == piece.length() ? Mark.of(piece) : new Mark(length, Piece.UNCHECKED);
+                keys.add(piece.key(edition));
+                marks.add(mark);
+                listed.add(mark);
+                pictures.add(mark);
+            }
+        }
+    }
+
     int edition() {
         return edition;
+    }
+
+    TitleIndex index() {
+        return index;
     }
 
     boolean hasEnded() {
@@ -113,13 +166,18 @@ final class Recording {
     /** Takes note of what the encoder lists. */
     void meet(List<EditionPart> parts) {
         parts.stream()
-                .filter(part -> isMedia(part.track()) && part.length() > Track.GAP_BYTES)
+                .filter(part -> part.track() != TrackLayout.KEY_TRACK && part.length() > Track.GAP_BYTES)
                 .forEach(this::meet);
     }
 
     /** Whether the encoder lists nothing else, or has its last picture. It may have what was a gap, or came too late. */
     boolean isOfSameEvent() {
         return marks.containsAll(met) || met.contains(last);
+    }
+
+    /** If so, the encoder is not shown to have another event. It may have been stopped in the middle of this one. */
+    boolean sharesPictures() {
+        return !Collections.disjoint(pictures, met);
     }
 
     /** Whether both have other pictures at some place before that one, as two events with the same closing do, or two encoders. */
@@ -159,7 +217,7 @@ final class Recording {
                                 .containsAll(one.getValue()));
     }
 
-    private void noteKeysAndMaps(Playlist playlist, TitleIndex index) {
+    private void noteKeysAndMaps(Playlist playlist) {
         Map<String, Mark> byRole = new HashMap<>();
         for (Playlist.Item item : playlist.items()) {
             Reference file = item.reference();
@@ -182,8 +240,10 @@ final class Recording {
         Mark exact = Mark.of(Piece.of(0, part.content().get(), part.track(), part.sequence(), false));
         Mark recut = new Mark(part.length(), Piece.UNCHECKED);
         Mark mark = marks.contains(recut) && !marks.contains(exact) ? recut : exact;
-        met.add(mark);
-        metAt.put(SegmentKey.of(0, part.track(), part.sequence()), mark);
+        if (isMedia(part.track()) || marks.contains(mark)) {
+            met.add(mark);
+            metAt.put(SegmentKey.of(0, part.track(), part.sequence()), mark);
+        }
     }
 
     private static boolean isMedia(int track) {

@@ -53,7 +53,11 @@ final class Reunion {
 
     /** @param edition null once it is no longer listed */
     private record Sighting(
-            int id, @Nullable Title edition, @Nullable TitleIndex index, boolean haveAllAnswered) {}
+            int id, @Nullable Title edition, PageCache.@Nullable Packed index, boolean haveAllAnswered) {
+        boolean isWhole() {
+            return index != null && index.isWhole();
+        }
+    }
 
     private final Destination destination;
     private final String name;
@@ -64,7 +68,7 @@ final class Reunion {
     private @Nullable FutureTask<Sighting> look;
     private long lookMs = Long.MIN_VALUE;
 
-    /** Since when it has had the index and not all keepers, or all keepers and no index. */
+    /** Since when it has had the index and not all keepers, or all keepers and not all of the index. */
     private long halfSinceMs = Long.MAX_VALUE;
 
     Reunion(Destination destination, String name, LiveEnv env, Consumer<String> notices) {
@@ -135,11 +139,9 @@ final class Reunion {
         for (List<EditionPart> batch : batches) {
             destination.store().putUnlisted(EditionPart.read(edition, batch));
         }
-        destination
-                .catalogue()
-                .list(
-                        new Title(edition, name, ended.tracks(), true, 0, 0).withProgramme(ended.programme()),
-                        new Predecessor(ended.id()));
+        Title next = new Title(edition, name, ended.tracks(), true, 0, 0).withProgramme(ended.programme());
+        new ListingGate(destination, name)
+                .list(next, next.tracks(), new Predecessor(ended.id()), ListingGate.Ground.CONTAINS_RECORDING);
     }
 
     /** A keeper that has just returned may be behind the other, or have yet to get its copies back. */
@@ -159,12 +161,12 @@ final class Reunion {
                 || seen.id != id
                 || (seen.edition != null
                         && !seen.haveAllAnswered
-                        && (seen.index == null || awaited.kind() == Prologue.Kind.READ_IN_PART))) {
+                        && (!seen.isWhole() || awaited.kind() == Prologue.Kind.READ_IN_PART))) {
             halfSinceMs = Long.MAX_VALUE;
             return null;
         }
         halfSinceMs = Math.min(halfSinceMs, nowMs);
-        boolean isSure = seen.edition == null || (seen.index != null && seen.haveAllAnswered);
+        boolean isSure = seen.edition == null || (seen.isWhole() && seen.haveAllAnswered);
         if (!isSure && nowMs - halfSinceMs < LiveChannel.RETURN_MS) {
             return null;
         }
@@ -181,23 +183,22 @@ final class Reunion {
                 .findFirst()
                 .orElse(null);
         boolean haveAllAnswered = destination.fence().areKeepersInReach(id);
-        try {
-            PageCache.Packed index = pages.read(destination, destination.store().newest(id));
-            return new Sighting(id, edition, index == null ? null : index.whole(), haveAllAnswered);
-        } catch (Pager.Missing _) {
-            return new Sighting(id, edition, null, haveAllAnswered);
-        }
+        return new Sighting(
+                id, edition, pages.read(destination, destination.store().newest(id)), haveAllAnswered);
     }
 
     private Outcome settle(LiveTitle live, int edition, TitleIndex present, Sighting seen) throws IOException {
         Prologue awaited = Objects.requireNonNull(Prologue.of(present));
         boolean isContinued = awaited.kind() == Prologue.Kind.READ_IN_PART;
-        TitleIndex earlier = seen.index;
+        TitleIndex earlier = seen.index == null ? null : seen.index.index();
         if (seen.edition == null || earlier == null) {
             if (!isContinued) {
                 notices.accept("No origin has " + name + "'s past any more");
             }
             return Outcome.NOTHING;
+        }
+        if (!seen.isWhole()) {
+            notices.accept("No origin has a page of " + name + "'s past any more, so its segments are left out");
         }
         Prologue.Beginning beginning = Objects.requireNonNull(awaited.beginning());
         EditionStore store = destination.store();

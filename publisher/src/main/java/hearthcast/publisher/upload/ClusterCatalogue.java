@@ -197,6 +197,12 @@ final class ClusterCatalogue implements EditionCatalogue {
     }
 
     @Override
+    public boolean isKnownToHaveEnded(int title) {
+        Listing last = control.lastListing();
+        return last != null && last.isKnownToHaveEnded(title);
+    }
+
+    @Override
     public int beginTakeover(String name) throws IOException {
         return drawLive(name, () -> Publication.TAKEOVER + UUID.randomUUID());
     }

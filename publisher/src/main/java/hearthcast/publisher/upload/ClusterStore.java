@@ -57,6 +57,14 @@ final class ClusterStore implements EditionStore {
     }
 
     @Override
+    public void putBack(long key, byte[] content) throws IOException {
+        if (!catalogue.adoptNonce(SegmentKey.title(key))) {
+            throw new Superseded();
+        }
+        origins.putBack(sign(signer(), key, content));
+    }
+
+    @Override
     public void putParts(SequencedMap<Long, byte[]> parts) throws IOException {
         origins.putParts(sign(parts));
     }

@@ -49,6 +49,16 @@ public interface EditionCatalogue {
     /** By control's last word, for which it does not wait. */
     boolean hasFallback(int title);
 
+    /** Whether an origin has had this live edition's last index, by control's last word. */
+    default boolean isKnownToHaveEnded(int title) {
+        return false;
+    }
+
+    /** Whether this name has been unpublished or purged since this publisher began, by control's last word. It can then list it no more. */
+    default boolean isRemoved(String name) {
+        return false;
+    }
+
     /** An id for an edition in which a standby carries a channel on. */
     int beginTakeover(String name) throws IOException;
 

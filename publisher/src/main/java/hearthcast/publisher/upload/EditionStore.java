@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -36,7 +37,12 @@ public interface EditionStore {
         put(segments, 0);
     }
 
-    /** The same, but it waits out a broken line, and tells how many bytes have arrived and why it is waiting. */
+    /** Stores again what a listed live edition has had under this key. That takes no term, since no key gets a new content. */
+    default void putBack(long key, byte[] content) throws IOException {
+        put(new TreeMap<>(Map.of(key, content)), Integer.MAX_VALUE);
+    }
+
+    /** The same as {@link #put}, but it waits out a broken line, and tells how many bytes have arrived and why it is waiting. */
     default void upload(SequencedMap<Long, byte[]> segments, LongConsumer progress, Consumer<String> trouble)
             throws IOException {
         put(segments, 0);

@@ -194,6 +194,14 @@ public final class OriginClient implements AutoCloseable {
         runs.onTaken(inReach.keySet());
     }
 
+    /** Gives a live segment that was confirmed earlier to its edition's keepers, or to one at least. */
+    void putBack(Segment signed) throws IOException {
+        byte[] body = SegmentCodec.encode(List.of(signed));
+        calls.onEachUnstuck(
+                calls.keepers(titleOf(List.of(signed))),
+                origin -> calls.call(origin, "PUT", OriginRoutes.COPIES, body));
+    }
+
     /** On return one of their edition's keepers has these live parts, in memory. */
     public void putParts(List<Segment> signed) throws IOException {
         parts.send(calls.candidates(calls.keepers(titleOf(signed))), SegmentCodec.encode(signed));
