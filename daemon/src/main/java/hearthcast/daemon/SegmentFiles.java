@@ -9,6 +9,7 @@ import hearthcast.transport.media.Manifest;
 import hearthcast.transport.media.ReadBuffers;
 import hearthcast.transport.media.Stretch;
 import hearthcast.transport.media.Verifier;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
@@ -108,6 +109,18 @@ public final class SegmentFiles {
         } catch (NoSuchFileException e) {
             return null;
         }
+    }
+
+    /** The same, but it fails if the file is shorter than that manifest says. */
+    public byte @Nullable [] manifestOfWhole(long key) throws IOException {
+        byte[] signed = manifest(key);
+        if (signed != null
+                && Files.size(path(key))
+                        < Manifest.BYTES
+                                + Objects.requireNonNull(Manifest.parse(signed)).size()) {
+            throw new EOFException(path(key) + " is cut short");
+        }
+        return signed;
     }
 
     /** What that manifest claims, or null if it cannot be read. */

@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -137,9 +138,6 @@ public final class SettingsCommands {
             List<Server> retired = was.originsRetiredBy(spec);
             if (!retired.isEmpty()) {
                 ClusterFile.requireEntries(cluster.specFile(), retired);
-                try (AdminClient client = AdminClient.operator(cluster)) {
-                    OnlyCopies.requireNoneAt(retired, listing, client);
-                }
             }
             earlierLedgers = was.ledgers().size();
             // First, since a group that control lists may have run, and can then no longer be founded.
@@ -152,13 +150,52 @@ public final class SettingsCommands {
                             + " from it, unless it is running.");
                 }
             }
-            control.apply(spec, stopped);
+            if (retired.isEmpty()) {
+                control.apply(spec, stopped);
+            } else {
+                retire(retired, was, cluster, control);
+            }
             cluster.join().with(spec, cluster.join().enrolmentToken()).write(cluster.joinFile());
             list("Now in the cluster: ", spec.servers(), was.servers());
             list("No longer in the cluster: ", was.servers(), spec.servers());
             String cap = spec.capBytesPerS() == was.capBytesPerS() ? "" : " " + capIs(spec.capBytesPerS());
             awaitLeavers(cluster, control, was);
             return finish(cluster, control, "Applied " + cluster.specFile() + "." + cap);
+        }
+
+        /** An origin shows its copies only once it is listed, so those that are new come in before the others go. */
+        private void retire(List<Server> retired, ClusterSpec was, ClusterDir cluster, ControlClient control)
+                throws IOException, InterruptedException {
+            ClusterSpec spec = cluster.spec();
+            try (AdminClient client = AdminClient.operator(cluster)) {
+                List<Server> added = spec.origins().stream()
+                        .filter(origin -> was.origins().stream().noneMatch(origin::isSameAs))
+                        .toList();
+                List<Server> running = List.copyOf(
+                        ServerSurvey.of(client, added, PROBE_TIMEOUT).answers().keySet());
+                if (!running.isEmpty()) {
+                    List<Server> all = Stream.concat(spec.origins().stream(), retired.stream())
+                            .sorted(Comparator.comparingInt(Server::index))
+                            .toList();
+                    control.apply(
+                            new ClusterSpec(spec.capBytesPerS(), spec.regions(), all, spec.ledgers(), spec.controls()),
+                            stopped);
+                    var _ = updateJoinFile(cluster);
+                    say("Applied all but the retirement of " + names(retired) + ".");
+                    awaitAtWork(client, running);
+                }
+                ProgressLines progress = new ProgressLines(command.commandLine().getErr(), Duration.ofSeconds(5));
+                control.retire(spec, stopped, new OnlyCopies(retired, control.listing(), client, progress));
+            }
+        }
+
+        private static void awaitAtWork(AdminClient client, List<Server> origins) throws InterruptedException {
+            long untilNs = System.nanoTime() + SETTLE_LIMIT.toNanos();
+            while (System.nanoTime() - untilNs < 0
+                    && !ServerSurvey.of(client, origins, PROBE_TIMEOUT).answers().values().stream()
+                            .allMatch(ServerStatus::isAtWork)) {
+                Thread.sleep(LOOK_EVERY);
+            }
         }
 
         /** A removed scheduler that still runs gives its share of the cap up, unless it is stopped first. */

@@ -7,53 +7,76 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
+import hearthcast.server.control.ControlClient;
 import hearthcast.server.directory.Keepers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps origins from being retired with the last copy of anything. */
-public final class OnlyCopies {
+/** Keeps origins from being retired with the last copy of anything. A copy counts once its origin has read it. */
+public final class OnlyCopies implements ControlClient.CopyCheck {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final int TITLES_AT_ONCE = 8;
-    private static final int LINKS_PER_CALL = 1_024;
+    private static final int KEYS_PER_CALL = 1_024;
     private static final int TITLES_NAMED = 3;
 
     /** A live segment reaches its second origin within this. */
     private static final Duration ON_ITS_WAY = Duration.ofSeconds(2);
 
     private final AdminClient client;
-    private final Listing listing;
     private final List<Server> leaving;
-    private final Set<Server> answering;
+    private final Consumer<String> progress;
 
-    private OnlyCopies(AdminClient client, Listing listing, List<Server> leaving) {
+    /** The titles on demand that have passed, by id, with the version of their links. */
+    private final Map<Integer, Long> passed = new ConcurrentHashMap<>();
+
+    private Listing listing;
+    private Set<Server> answering = Set.of();
+
+    public OnlyCopies(List<Server> leaving, Listing listing, AdminClient client, Consumer<String> progress) {
         this.client = client;
         this.listing = listing;
         this.leaving = leaving;
-        answering = ServerSurvey.of(client, listing.settings().spec().origins(), PROBE_TIMEOUT)
-                .answers()
-                .keySet();
+        this.progress = progress;
+    }
+
+    public static void requireNoneAt(List<Server> leaving, Listing listing, AdminClient client)
+            throws InterruptedException {
+        new OnlyCopies(leaving, listing, client, _ -> {}).requireCopies(listing);
     }
 
     /**
      * Refuses unless the other origins show that they hold all that these do. One that is silent is taken to hold all of every
-     * published title, and a later index of a live one, unless another origin is sure that there is none.
+     * published title, and a later index of a live one, unless another origin is sure that there is none. A further call looks only
+     * at what is new or live.
      */
-    public static void requireNoneAt(List<Server> leaving, Listing listing, AdminClient client)
-            throws InterruptedException {
-        OnlyCopies check = new OnlyCopies(client, listing, leaving);
-        List<Title> atRisk = check.atRisk(listing.catalog().titles().stream());
+    @Override
+    public void requireCopies(Listing now) throws InterruptedException {
+        if (!now.settings().spec().origins().equals(listing.settings().spec().origins())) {
+            throw new BadInput("another `apply` has changed the origins; run this again");
+        }
+        listing = now;
+        answering = ServerSurvey.of(client, now.settings().spec().origins(), PROBE_TIMEOUT)
+                .answers()
+                .keySet();
+        // Live titles go last, since they grow meanwhile.
+        List<Title> atRisk = atRisk(now.catalog().titles().stream()
+                .filter(title -> passed.getOrDefault(title.id(), -1L) != now.leastLinksVersion(title.id()))
+                .sorted(Comparator.comparing(Title::live)));
         if (!atRisk.isEmpty()) {
             Thread.sleep(ON_ITS_WAY);
-            atRisk = check.atRisk(atRisk.stream());
+            atRisk = atRisk(atRisk.stream());
         }
         if (!atRisk.isEmpty()) {
             throw new BadInput(
@@ -103,10 +126,33 @@ public final class OnlyCopies {
         for (Server origin : staying(title.id())) {
             for (int edition :
                     unmatched.stream().map(SegmentKey::title).distinct().toList()) {
-                unmatched.removeAll(stock(origin, edition));
+                unmatched.removeAll(sound(origin, edition, unmatched));
             }
         }
+        if (unmatched.isEmpty() && !title.live()) {
+            passed.put(title.id(), listing.leastLinksVersion(title.id()));
+            progress.accept("The other origins have read their copies of " + passed.size() + " of "
+                    + listing.catalog().titles().size() + " titles");
+        }
         return !unmatched.isEmpty();
+    }
+
+    /** Those of the keys that the origin has in this edition, and finds whole as it reads them now. */
+    private Set<Long> sound(Server origin, int edition, Set<Long> wanted) {
+        Set<Long> sound = stock(origin, edition);
+        sound.retainAll(wanted);
+        List<Long> unread = sound.stream().sorted().toList();
+        while (!unread.isEmpty()) {
+            Reading reading = ask(
+                    origin,
+                    OriginRoutes.READING,
+                    edition,
+                    unread.subList(0, Math.min(unread.size(), KEYS_PER_CALL)),
+                    Reading.class);
+            reading.unsound().forEach(sound::remove);
+            unread = unread.subList(reading.count(), unread.size());
+        }
+        return sound;
     }
 
     /** The title's keepers first. */
@@ -151,7 +197,7 @@ public final class OnlyCopies {
     private boolean hasNewestLinks(Server origin, int title, Set<Long> held) {
         for (List<Long> keys : held.stream()
                 .sorted()
-                .gather(Gatherers.windowFixed(LINKS_PER_CALL))
+                .gather(Gatherers.windowFixed(KEYS_PER_CALL))
                 .toList()) {
             Links own = ask(origin, OriginRoutes.LINK_COPIES, title, keys, Links.class);
             if (staying(title).stream()
@@ -175,6 +221,10 @@ public final class OnlyCopies {
         } catch (IOException e) {
             throw new BadInput(
                     origin.name() + " did not say what it holds (" + e.getMessage() + "); run this again", e);
+        } catch (BadInput unknown) {
+            throw new BadInput(
+                    origin.name() + " did not say what it holds (" + unknown.getMessage() + "); first upgrade it",
+                    unknown);
         }
     }
 }

@@ -55,6 +55,7 @@ public final class OriginRoutes {
     public static final String TERM = "/origin/term";
     public static final String STOCK = "/origin/stock";
     static final String INVENTORY = "/origin/inventory";
+    static final String READING = "/origin/reading";
     public static final String REPLACED = "/origin/replaced";
     public static final String COPIES = "/origin/copies";
     public static final String LINKS = "/origin/links";
@@ -155,6 +156,7 @@ public final class OriginRoutes {
         admin.route("PUT", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::claim));
         admin.route("DELETE", TERM, Access.ADMIN, small, writing(routes, OriginRoutes::closeToClaims));
         admin.route("GET", INVENTORY, Access.SERVER, small, reading(routes, OriginRoutes::inventory));
+        admin.route("POST", READING, Access.SERVER, small, reading(routes, OriginRoutes::readCopies));
         admin.route("GET", REPLACED, Access.SERVER, small, reading(routes, OriginRoutes::isReplaced));
         admin.route("GET", STOCK, Access.SERVER, small, reading(routes, OriginRoutes::stock));
         admin.route(
@@ -495,6 +497,15 @@ public final class OriginRoutes {
         int title = Arguments.title(request);
         return AdminReply.json(
                 request.optional("track") == null ? store.stock(title) : store.stock(title, track(request)));
+    }
+
+    private AdminReply readCopies(AdminRequest request) throws IOException {
+        int title = Arguments.title(request);
+        Reading reading = Reading.of(store, title, List.of(request.json(Long[].class)));
+        if (!reading.unsound().isEmpty()) {
+            repair.suspect(title);
+        }
+        return AdminReply.json(reading);
     }
 
     private AdminReply isReplaced(AdminRequest request) {

@@ -317,6 +317,13 @@ final class OriginStore implements AutoCloseable {
         }
     }
 
+    /** Those of the keys whose links can be read. Checking every signature is left to {@link #stock}, which knows when to. */
+    Set<Long> readableLinks(int title, List<Long> keys) throws IOException {
+        synchronized (titleLock(title)) {
+            return disk.list(() -> links.read(keys)).keySet();
+        }
+    }
+
     /** Reading them all also rids the disk of any that are damaged. */
     List<SourceLink> allLinks(int title) throws IOException {
         List<SourceLink> all = new ArrayList<>();
@@ -578,10 +585,10 @@ final class OriginStore implements AutoCloseable {
         return refused;
     }
 
-    /** A file that cannot be read is damaged, and says nothing of the others. */
+    /** A file that cannot be read is damaged, and says nothing of the others. So is one that is cut short behind its head. */
     private byte @Nullable [] manifest(long key) {
         try {
-            return disk.<byte @Nullable []>list(() -> files.manifest(key));
+            return disk.<byte @Nullable []>list(() -> files.manifestOfWhole(key));
         } catch (IOException _) {
             Segment again = read(key);
             return again == null ? null : again.manifest();

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A change to control's state. The records' names are part of the log's format. One that can be constructed must be safe to
@@ -35,6 +36,16 @@ sealed interface Command {
     record EnrolAll(List<Integer> regions, int ledgerGroups, String tokenHash) implements Command {
         public EnrolAll {
             regions = List.copyOf(regions);
+        }
+
+        EnrolAll(List<Integer> regions, ServerSettings settings) {
+            this(regions, settings.spec().ledgerGroups(), settings.keys().enrolmentTokenHash());
+        }
+
+        List<Long> ids(Outcome outcome) {
+            return IntStream.range(0, regions.size())
+                    .mapToObj(nth -> Enrolled.id(ledgerGroups, regions.get(nth), outcome.value() + nth))
+                    .toList();
         }
     }
 
@@ -202,6 +213,9 @@ sealed interface Command {
 
     /** The same, on the operator's word that the origins which it moves have stopped. */
     record ApplyMoving(ClusterSpec spec) implements Reshape {}
+
+    /** Either, unless the {@link Holdings} are no longer those that its caller has checked. */
+    record ApplyChecked(Reshape change, long holdings) implements Command {}
 
     /** The addresses of the hosts that are names. The leader looks them up, since replicas might not agree. */
     record SetLookups(Map<String, List<String>> found) implements OfSettings {

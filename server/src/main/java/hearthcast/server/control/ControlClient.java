@@ -64,6 +64,14 @@ public final class ControlClient implements AutoCloseable {
 
     private static final int NAMES_PER_BATCH = 2_000;
 
+    /** A library that is being published changes the catalogue during most checks, but each is shorter than the last. */
+    private static final int MOST_CHECKS = 20;
+
+    public interface CopyCheck {
+        /** Throws unless the origins that stay hold all that this lists. */
+        void requireCopies(Listing listing) throws InterruptedException;
+    }
+
     private interface Call<T> {
         T on(Server control) throws IOException;
     }
@@ -261,6 +269,25 @@ public final class ControlClient implements AutoCloseable {
         return noted(send(new Command.Apply(spec), movedAreStopped ? "&" + ControlServer.STOPPED : ""));
     }
 
+    /** The same for a spec that retires origins. It takes effect only on a catalogue that has passed the check. */
+    public long retire(ClusterSpec spec, boolean movedAreStopped, CopyCheck check)
+            throws IOException, InterruptedException {
+        for (int round = 1; ; round++) {
+            Listing seen = listing();
+            check.requireCopies(seen);
+            try {
+                return noted(send(
+                        new Command.Apply(spec),
+                        (movedAreStopped ? "&" + ControlServer.STOPPED : "") + "&" + ControlServer.CHECKED + "="
+                                + Holdings.digest(seen.settings().spec(), seen.pages())));
+            } catch (BadInput refusal) {
+                if (round == MOST_CHECKS || !Holdings.CHANGED.equals(refusal.getMessage())) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
     /** The origins that answer from another {@link Seat} than the one that has their share, each with its own. */
     public Map<Server, String> unseatedOrigins() throws IOException {
         ServerSettings settings = listing().settings();
@@ -320,12 +347,13 @@ public final class ControlClient implements AutoCloseable {
     }
 
     /** Takes an id for a home in each of these regions, as if they had enrolled. No restore gives one out again. */
-    public List<Long> reserveIds(List<Integer> regions) throws IOException, InterruptedException {
+    public List<Long> reserveIds(List<Integer> regions) throws IOException {
         ServerSettings settings = listing().settings();
         List<Long> ids = new ArrayList<>();
         for (int from = 0; from < regions.size(); from += Skips.SERIALS_PER_S) {
             List<Integer> some = regions.subList(from, Math.min(regions.size(), from + Skips.SERIALS_PER_S));
-            ids.addAll(IdQueue.take(some, settings, this::send));
+            Command.EnrolAll all = new Command.EnrolAll(some, settings);
+            ids.addAll(all.ids(send(all)));
         }
         return ids;
     }

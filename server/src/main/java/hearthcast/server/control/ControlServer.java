@@ -56,6 +56,9 @@ public final class ControlServer implements AutoCloseable {
     /** Another: that it signs every title again as it retires a key. Up to 0.5.0 commands missed some, and did not say this. */
     static final String SIGNS_ALL = "signs-all";
 
+    /** Another: the {@link Holdings} for which it has found copies beside the origins that it retires. */
+    static final String CHECKED = "checked";
+
     /** A parameter of {@link #RESUME}, in bytes a second. */
     static final String CAP = "cap";
 
@@ -212,7 +215,9 @@ public final class ControlServer implements AutoCloseable {
         supply.reportTo(admin.metrics());
         homes.reportTo(admin.metrics(), "homes");
         ids.serveReplicas(admin);
-        new EnrolmentDesk(ids, new ReturnPasses(cluster), () -> view().settings(), gate).serve(homes, admin.metrics());
+        LatestSettings latest = resources.add(new LatestSettings(
+                log, this::view, AdminClient.server(cluster), cluster.spec().controls()));
+        new EnrolmentDesk(ids, new ReturnPasses(cluster), latest, gate).serve(homes, admin.metrics());
         homes.ready();
         admin.ready();
     }
@@ -226,9 +231,7 @@ public final class ControlServer implements AutoCloseable {
         prepare(command, view());
         if (command instanceof Command.Rotate(List<Rotation> all)
                 && request.optional(SIGNS_ALL) == null
-                && all.stream()
-                        .skip(view().settings().rotations().size())
-                        .anyMatch(next -> next.kind() == KeyKind.MANIFEST && next.step() == Rotation.Step.RETIRE)) {
+                && retires(KeyKind.MANIFEST, all, view())) {
             throw new BadInput(
                     "upgrade this command before it retires a manifest key: it may not have signed every title again");
         }
@@ -243,12 +246,19 @@ public final class ControlServer implements AutoCloseable {
                 log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
             }
         }
-        return AdminReply.json(log.commit(request.number("request"), command));
+        if (command instanceof Command.Reshape change && request.optional(CHECKED) != null) {
+            upgrade.require();
+            command = new Command.ApplyChecked(change, request.number(CHECKED));
+        }
+        IdQueue.Committer once = each -> log.commit(request.number("request"), each);
+        return AdminReply.json(command instanceof Command.EnrolAll all ? ids.take(all, once) : once.commit(command));
     }
 
     /** Does what takes more than the replicated state. Whatever depends on that state is checked as the command is applied. */
     private void prepare(Command command, ControlState.View view) throws IOException, InterruptedException {
-        if (command instanceof Command.OfRecall || command instanceof Command.ApplyMoving) {
+        if (command instanceof Command.OfRecall
+                || command instanceof Command.ApplyMoving
+                || command instanceof Command.ApplyChecked) {
             throw new BadInput("only control itself gives this command");
         }
         if (command instanceof Command.Rotate(List<Rotation> all)) {
@@ -256,6 +266,11 @@ public final class ControlServer implements AutoCloseable {
                 var _ = cluster.trust().now().following(all);
             } catch (IllegalArgumentException e) {
                 throw new BadInput(String.valueOf(e.getMessage()), e);
+            }
+            // Here and not in the log, which must take a retirement that has happened before a restore.
+            if (retires(KeyKind.DIRECTORY, all, view)) {
+                Preconditions.requireAllHeard(
+                        restores.stillUnheard(view), "changes that only the earlier key has signed");
             }
         }
         if (command instanceof Command.Apply(ClusterSpec spec)) {
@@ -283,6 +298,12 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.PrepareEpoch) {
             var _ = restores.stillUnheard(view);
         }
+    }
+
+    private static boolean retires(KeyKind kind, List<Rotation> all, ControlState.View view) {
+        return all.stream()
+                .skip(view.settings().rotations().size())
+                .anyMatch(next -> next.kind() == kind && next.step() == Rotation.Step.RETIRE);
     }
 
     /** Answers once this replica, as leader, has signed every change made before the call. */

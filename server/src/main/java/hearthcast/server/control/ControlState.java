@@ -256,6 +256,12 @@ final class ControlState implements StateMachine {
             refound(refound, entry.atMs());
             return new Outcome(entry.request(), 0, 0, "");
         }
+        if (entry.command() instanceof Command.ApplyChecked(Command change, long holdings)) {
+            View now = view;
+            return now != null && Holdings.digest(now.settings.spec(), now.pages.values()) != holdings
+                    ? new Outcome(entry.request(), now.version, 0, Holdings.CHANGED)
+                    : decide(new ControlEntry(entry.format(), entry.request(), entry.atMs(), change), isGuarded);
+        }
         boolean hasStamps = entry.format() >= ControlEntry.STAMPED_FORMAT;
         View unstamped = view;
         if (hasStamps && unstamped != null && !unstamped.settings.hasStamps()) {
@@ -274,7 +280,12 @@ final class ControlState implements StateMachine {
             }
             long value = 0;
             switch (entry.command()) {
-                case Command.Found _, Command.Barrier _, Command.SetBack _, Command.Refound _, Command.Resume _ -> {}
+                case Command.Found _,
+                        Command.Barrier _,
+                        Command.SetBack _,
+                        Command.Refound _,
+                        Command.Resume _,
+                        Command.ApplyChecked _ -> {}
                 case Command.Heard(List<Server> servers) ->
                     losses = losses.withUnheard(losses.unheard().stream()
                             .filter(server -> !servers.contains(server))

@@ -27,20 +27,15 @@ import java.util.concurrent.atomic.LongAdder;
 final class EnrolmentDesk {
     private static final int MAX_BODY_BYTES = 1_024;
 
-    /** Supplies the settings in force, or fails while they are not known. */
-    interface CurrentSettings {
-        ServerSettings get() throws IOException;
-    }
-
     private final IdQueue ids;
     private final ReturnPasses passes;
-    private final CurrentSettings settings;
+    private final LatestSettings settings;
     private final EnrolmentGate gate;
     private final LongAdder enrolled = new LongAdder();
     private final LongAdder rekeyed = new LongAdder();
     private final LongAdder refused = new LongAdder();
 
-    EnrolmentDesk(IdQueue ids, ReturnPasses passes, CurrentSettings settings, EnrolmentGate gate) {
+    EnrolmentDesk(IdQueue ids, ReturnPasses passes, LatestSettings settings, EnrolmentGate gate) {
         this.gate = gate;
         this.ids = ids;
         this.passes = passes;
@@ -75,7 +70,7 @@ final class EnrolmentDesk {
         }
         long home = ids.next(application.region().isEmpty() ? 0 : now.spec().regionIndex(application.region()), now);
         enrolled.increment();
-        return admit(home, settings.get().keys());
+        return admit(home, now.keys());
     }
 
     /** Its id was taken when the token was made, so there is nothing to commit. */
@@ -90,7 +85,7 @@ final class EnrolmentDesk {
         return admit(token.home(), now.keys());
     }
 
-    private AdminReply rekey(Papers shown) throws IOException {
+    private AdminReply rekey(Papers shown) throws IOException, InterruptedException {
         AdmissionKeys now = settings.get().keys();
         if (now.revoked().contains(shown.id())) {
             return refuse("this box has been revoked");

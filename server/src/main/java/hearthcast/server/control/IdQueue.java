@@ -14,7 +14,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.IntStream;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Gets ids for the homes that apply at one replica, whether or not it leads: to send a home on to the leader would cost a second
@@ -37,6 +38,7 @@ final class IdQueue implements AutoCloseable {
     private final ControlLog log;
     private final AdminClient client;
     private final BlockingQueue<Applicant> waiting = new LinkedBlockingQueue<>();
+    private final Lock taking = new ReentrantLock(true);
     private final Thread thread;
     private int leader;
 
@@ -67,17 +69,16 @@ final class IdQueue implements AutoCloseable {
         }
     }
 
-    /** An id for a home in each of these regions, in one commit. */
-    static List<Long> take(List<Integer> regions, ServerSettings settings, Committer committer)
-            throws IOException, InterruptedException {
-        int groups = settings.spec().ledgerGroups();
-        long first = committer
-                .commit(new Command.EnrolAll(regions, groups, settings.keys().enrolmentTokenHash()))
-                .value();
-        Thread.sleep(Skips.holdBack(first, regions.size(), System.currentTimeMillis()));
-        return IntStream.range(0, regions.size())
-                .mapToObj(nth -> Enrolled.id(groups, regions.get(nth), first + nth))
-                .toList();
+    /** Commits it, and keeps the ids to itself until this replica's calendar has passed them. Every id is given out through this. */
+    Outcome take(Command.EnrolAll all, Committer committer) throws IOException, InterruptedException {
+        taking.lockInterruptibly();
+        try {
+            Outcome outcome = committer.commit(all);
+            Thread.sleep(Skips.holdBack(outcome.value(), all.regions().size(), System.currentTimeMillis()));
+            return outcome;
+        } finally {
+            taking.unlock();
+        }
     }
 
     @Override
@@ -105,10 +106,11 @@ final class IdQueue implements AutoCloseable {
 
     private void serve(List<Applicant> batch, ServerSettings settings) throws InterruptedException {
         try {
-            List<Long> ids = take(
-                    batch.stream().map(Applicant::region).toList(),
-                    settings,
-                    command -> commit(command, settings.spec().controls()));
+            Command.EnrolAll all =
+                    new Command.EnrolAll(batch.stream().map(Applicant::region).toList(), settings);
+            List<Long> ids =
+                    all.ids(take(all, command -> commit(command, settings.spec().controls())));
+
             for (int nth = 0; nth < batch.size(); nth++) {
                 batch.get(nth).id.complete(ids.get(nth));
             }

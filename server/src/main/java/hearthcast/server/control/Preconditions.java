@@ -44,15 +44,7 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
                         "the servers changed while their names were looked up; run this again");
             case Command.RetireKeepingReceipts _, Command.RetireRoutinely _ ->
                 Retirement.checkRoom(settings.keys(), version);
-            case Command.PrepareEpoch _ ->
-                require(
-                        losses.unheard().isEmpty(),
-                        "control has lost changes, and these servers may know of a later epoch: "
-                                + losses.unheard().stream()
-                                        .map(Server::name)
-                                        .distinct()
-                                        .collect(joining(", "))
-                                + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
+            case Command.PrepareEpoch _ -> requireAllHeard(losses.unheard(), "a later epoch");
             case Command.SetDefaultFallback _ ->
                 require(settings.hasStamps(), "first upgrade all three control replicas");
             case Command.SetFillBudget(long bytesPerS) -> require(bytesPerS >= 0, "a budget cannot be negative");
@@ -70,6 +62,15 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
             case Command.RevokeAll(List<Long> homes, boolean _) -> homes.forEach(this::checkEnrolled);
             default -> {}
         }
+    }
+
+    /** For a step after which control could no longer take in what these servers know. */
+    static void requireAllHeard(List<Server> unheard, String what) {
+        require(
+                unheard.isEmpty(),
+                "control has lost changes, and these servers may know of " + what + ": "
+                        + unheard.stream().map(Server::name).distinct().collect(joining(", "))
+                        + "; start them, empty if need be, or `apply` a cluster.toml with others in their place");
     }
 
     private void checkEnrolled(long home) {

@@ -12,12 +12,15 @@ import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.cluster.TrustStore;
 import hearthcast.client.enrolment.Enrolment;
+import hearthcast.client.enrolment.Papers;
 import hearthcast.protocol.auth.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -112,5 +115,38 @@ class ControlEnrolmentTest extends ControlFixture {
                     dir.keys().signingKey(KeyKind.MANIFEST, trust.inUse(KeyKind.MANIFEST)));
         }
         return trust;
+    }
+
+    /** A follower learns of a commit only with the leader's next message. */
+    @Test
+    void everyReplicaGoesByTheLastCommandThatWasAnswered() throws Exception {
+        awaitReplicas(control.listing().version());
+        var application = new Enrolment.Application(dir.join().enrolmentToken(), "");
+        try (AdminClient home = AdminClient.home(dir.trust())) {
+            Papers papers = answerOf(() ->
+                    home.post(dir.join().controls().getFirst().resolve(Enrolment.ENROL), application, Papers.class));
+            for (int turn = 0; turn < 30; turn++) {
+                URI desk = dir.join().controls().get(turn % 3).resolve(Enrolment.REKEY);
+                control.revoke(papers.id());
+                assertThatThrownBy(() -> answerOf(() -> home.post(desk, papers, Papers.class)))
+                        .hasMessageContaining("revoked");
+                control.reinstate(papers.id());
+                assertThat(answerOf(() -> home.post(desk, papers, Papers.class)).id())
+                        .isEqualTo(papers.id());
+            }
+        }
+    }
+
+    /** Asks again through an election. */
+    private static <T> T answerOf(Callable<T> call) throws Exception {
+        List<T> answer = new ArrayList<>();
+        eventually("it answers", () -> {
+            try {
+                return answer.add(call.call());
+            } catch (IOException electing) {
+                return false;
+            }
+        });
+        return answer.getFirst();
     }
 }

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
+import hearthcast.client.cluster.KeyFolder;
+import hearthcast.client.cluster.KeyKind;
+import hearthcast.client.cluster.Rotation;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.cluster.Trust;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.server.directory.DirectorySync;
 import java.nio.file.Files;
@@ -130,5 +134,36 @@ class LateSettingsTest extends RestoreFixture {
         running.add(cluster.follow(scheduler));
 
         eventually("it is heard", () -> !operator.listing().settings().peerUpload());
+    }
+
+    @Test
+    void theDirectoryKeyIsNotRetiredWhileALateServerHasChangesUnderIt() throws Exception {
+        ClusterDir dir = cluster.dir();
+        Server late = dir.spec().ledgers().getFirst();
+        ControlBackup.save(control, backup);
+        long version = control.leaveOut(7);
+        try (TestCluster.Follower only = cluster.follow(late)) {
+            eventually("it has the change", () -> only.sync().settledVersion() >= version);
+        }
+        restoreAmongEmptyServersBut(List.of(late));
+        control.resume(STATED_CAP);
+        Trust trust = dir.trust().now();
+        byte[] added = dir.keys().make(dir.clusterId(), KeyKind.DIRECTORY, 1, _ -> KeyFolder.randomSecret());
+        for (Rotation.Step step : Rotation.Step.values()) {
+            trust = trust.then(
+                    KeyKind.DIRECTORY,
+                    step,
+                    step == Rotation.Step.ADD ? added : new byte[0],
+                    dir.keys().signingKey(KeyKind.DIRECTORY, trust.inUse(KeyKind.DIRECTORY)),
+                    dir.manifestSigningKey());
+        }
+        Trust retiring = trust;
+
+        assertThatThrownBy(() -> control.rotate(retiring)).hasMessageContaining(late.name());
+
+        begin(late, dir.dataDir(late));
+        inForce(control.listing().version());
+        control.rotate(retiring);
+        assertThat(control.listing().settings().leftOutPpm()).isEqualTo(7);
     }
 }

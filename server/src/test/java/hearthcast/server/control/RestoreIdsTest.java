@@ -12,6 +12,7 @@ import hearthcast.core.catalog.Nonce;
 import hearthcast.server.directory.DirectorySync;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -96,5 +97,23 @@ class RestoreIdsTest extends RestoreFixture {
         cluster.restoreControl(backup);
 
         assertThat(control.begin("film", "", false)).isPositive();
+    }
+
+    /** The caller's calendar may be fast, so it is control that must wait. */
+    @Test
+    void controlItselfHoldsReservedIdsBackUntilItsCalendarHasPassedThem() throws Exception {
+        ControlBackup.save(control, backup);
+        cluster.followAll(running);
+        cluster.restoreControl(backup);
+        Command.EnrolAll all = new Command.EnrolAll(
+                Collections.nCopies(Skips.SERIALS_PER_S, 0), control.listing().settings());
+
+        for (int turn = 0; turn < 5; turn++) {
+            control.change(all);
+        }
+
+        long first = control.listing().settings().gaps().getLast().firstSerial();
+        assertThat(Skips.holdBack(first, 5 * Skips.SERIALS_PER_S, System.currentTimeMillis() + 10))
+                .isZero();
     }
 }
