@@ -59,6 +59,11 @@ final class Applier extends BaseStateMachine {
         return new Latest(snapshotter.latest());
     }
 
+    /** Waits for the one that is being applied. */
+    synchronized TermIndex finishedEntry() {
+        return getLastAppliedTermIndex();
+    }
+
     synchronized CompletableFuture<Void> snapshotNow() {
         return broken
                 ? CompletableFuture.failedFuture(new ReplicaUnavailable(ReplicaUnavailable.Reason.NOT_LEADER, -1))

@@ -325,6 +325,11 @@ final class RatisSession {
         return applier.getLastAppliedTermIndex();
     }
 
+    Sighting sighting() {
+        TermIndex last = applier.finishedEntry();
+        return new Sighting(lineage, last.getTerm(), last.getIndex());
+    }
+
     Snapshotter snapshotter() {
         return snapshotter;
     }

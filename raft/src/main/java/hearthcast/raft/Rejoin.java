@@ -2,6 +2,7 @@ package hearthcast.raft;
 
 import hearthcast.common.process.Health;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The folder that founded a replica can be put back after a loss. In a group that has run, such an {@link Standing#isUnused unused}
  * one counts as lost. One that has merely started late loses nothing by that, since the first leader had the other's vote.
  *
+ * <p>Old disks that agree cannot tell either. So the replica also waits until one of the three reaches each {@link Sighting} that
+ * other servers keep, or the operator has given that up.
+ *
  * <p>A process that starts over after a fault of its disk still knows what it has {@link Promised}. That stands in for one peer.
  *
  * <p>The operator's word moves the term far ahead, past any that only the lost disks saw. Since terms travel with every vote, it
@@ -41,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rejoin {
     private final List<Integer> peers;
+    private final Hearsay hearsay;
     private Standing own;
     private final Map<Integer, TermIndex> lowest = new HashMap<>();
     private final Map<Integer, Standing> heard = new HashMap<>();
@@ -52,8 +57,15 @@ final class Rejoin {
     private long term;
     private boolean waived;
     private boolean hasGroupRun;
+    private boolean beginsAnew;
+    private boolean reachesSightings;
 
     Rejoin(List<Integer> peers, Standing own) {
+        this(peers, own, () -> Repute.NEW);
+    }
+
+    Rejoin(List<Integer> peers, Standing own, Hearsay hearsay) {
+        this.hearsay = hearsay;
         this.own = own;
         this.peers = peers;
         term = own.term();
@@ -70,7 +82,7 @@ final class Rejoin {
     void onAnswers(Map<Integer, Standing> answers) {
         // Once there is a floor the replica takes part, and the group's first entries may be of its own making.
         if (!hasGroupRun
-                && floor().isEmpty()
+                && promisedFloor().isEmpty()
                 && Stream.concat(Stream.of(own), answers.values().stream()).anyMatch(Standing::showsUse)) {
             onGroupHasRun();
         }
@@ -86,10 +98,40 @@ final class Rejoin {
                 lower(peer, standing.last());
             }
         });
+        if (!reachesSightings && promisedFloor().isPresent() && hearsay.sightings().isPresent()) {
+            if (beginsAnew && missedSighting().isPresent()) {
+                term = termOfRecovery();
+            }
+            reachesSightings = missedSighting().isEmpty();
+        }
     }
 
-    /** Only before there is a floor. */
-    void onGroupHasRun() {
+    /** For a folder that is as it was founded, before any answer. */
+    void onRepute(Repute repute) {
+        beginsAnew = repute == Repute.BEGINS_ANEW;
+        if (repute == Repute.HAS_RUN) {
+            onGroupHasRun();
+        }
+    }
+
+    /** The furthest that no disk reaches, and no recovery has given up. */
+    private Optional<Sighting> missedSighting() {
+        List<Standing> disks = Stream.concat(Stream.of(own), heard.values().stream())
+                .filter(Standing::hasSnapshot)
+                .toList();
+        return hearsay.sightings().orElse(List.of()).stream()
+                .filter(seen -> !disks.isEmpty() && seen.lineage() == disks.getFirst().lineage())
+                .filter(seen -> seen.recoveries() >= term / Health.TERMS_PER_RECOVERY)
+                .filter(seen -> disks.stream().noneMatch(seen::isReachedBy))
+                .max(Comparator.comparing(Sighting::position));
+    }
+
+    private long termOfRecovery() {
+        long recoveries = missedSighting().map(Sighting::recoveries).orElse(term / Health.TERMS_PER_RECOVERY);
+        return (recoveries + 1) * Health.TERMS_PER_RECOVERY;
+    }
+
+    private void onGroupHasRun() {
         hasGroupRun = true;
         own = judged(own);
         lowest.clear();
@@ -109,7 +151,7 @@ final class Rejoin {
         if (latest.isEmpty() || !(isAnyDataAtHand() || areAllLogsGone())) {
             return false;
         }
-        makeDo((term / Health.TERMS_PER_RECOVERY + 1) * Health.TERMS_PER_RECOVERY);
+        makeDo(termOfRecovery());
         releasedWait = peersWait;
         return true;
     }
@@ -146,6 +188,7 @@ final class Rejoin {
         }
         term = inTerm;
         waived = true;
+        reachesSightings = true;
     }
 
     /**
@@ -166,8 +209,13 @@ final class Rejoin {
         return OptionalInt.of(agreed);
     }
 
-    /** Empty until the replica may take part. Of both peers and its memory, any two cover every promise. */
+    /** Empty until the replica may take part. */
     Optional<TermIndex> floor() {
+        return reachesSightings ? promisedFloor() : Optional.empty();
+    }
+
+    /** Of both peers and its memory, any two cover every promise. */
+    private Optional<TermIndex> promisedFloor() {
         return Stream.concat(lowest.values().stream(), Stream.ofNullable(remembered))
                 .sorted()
                 .skip(peers.size() - 1L)
@@ -217,7 +265,16 @@ final class Rejoin {
                 return "replica " + peer + " has lost data; if no leader emerges" + risk;
             }
         }
-        return "";
+        if (reachesSightings) {
+            return "";
+        }
+        if (hearsay.sightings().isEmpty()) {
+            return "no other server says how far its group had come; start control, or on two replicas" + risk.substring(1);
+        }
+        return missedSighting().isEmpty()
+                ? ""
+                : "its group has lost changes that it had acknowledged, as other servers show, so the disks are old copies;"
+                        + " put the latest back, or restore a newer backup, or to go on without them" + risk;
     }
 
     private static Set<Integer> lineages(Stream<Standing> standings) {

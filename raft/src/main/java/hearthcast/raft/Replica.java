@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
@@ -91,14 +92,14 @@ public final class Replica implements AutoCloseable {
         return start(config, machine, () -> Repute.NEW);
     }
 
-    /** The same, but a folder that is as it was founded waits for the group's repute, and counts as lost if the group has run. */
-    public static Replica start(ReplicaConfig config, StateMachine machine, Supplier<Repute> repute) {
+    /** The same, but it also hears other servers. A folder that is as it was founded counts as lost if the group has run. */
+    public static Replica start(ReplicaConfig config, StateMachine machine, Hearsay hearsay) {
         DataDir dir = new DataDir(config.dir(), config.group(), config.index());
         try {
             dir.checkOwnedBy(config.cluster());
             return Resources.opening(resources -> {
                 resources.add(FolderLock.take(config.dir()));
-                Supervisor supervisor = new Supervisor(config, machine, dir, repute);
+                Supervisor supervisor = new Supervisor(config, machine, dir, hearsay);
                 resources.add(new PeerServer(config, supervisor));
                 supervisor.start();
                 return new Replica(supervisor, resources);
@@ -174,6 +175,11 @@ public final class Replica implements AutoCloseable {
     public OptionalInt history() {
         RatisSession session = supervisor.sessionIfAny();
         return session == null ? OptionalInt.empty() : OptionalInt.of(session.lineage());
+    }
+
+    /** The last entry whose effects the state machine shows. Empty until this replica takes part. */
+    public Optional<Sighting> sighting() {
+        return Optional.ofNullable(supervisor.sessionIfAny()).map(RatisSession::sighting);
     }
 
     public Health health() {

@@ -5,5 +5,7 @@ public enum Repute {
     /** Nobody has answered yet. */
     UNKNOWN,
     NEW,
-    HAS_RUN
+    HAS_RUN,
+    /** The operator has said that it begins from nothing, whether or not it has run. */
+    BEGINS_ANEW
 }

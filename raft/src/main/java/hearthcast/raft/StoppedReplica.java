@@ -22,7 +22,7 @@ import java.util.zip.ZipOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/** A replica's directory, of any release, as {@code migrate} reads it. It is never changed. */
+/** A replica's directory, of any release, as {@code migrate} and a restore read it. It is never changed. */
 public final class StoppedReplica {
     private static final long FIRST_MAGIC = 0x4843_534e_4150_0001L; // "HCSNAP", version 1
 
@@ -81,6 +81,17 @@ public final class StoppedReplica {
         return history;
     }
 
+    /** Gives the machine its snapshot and all sound entries after that, committed or not. It must have a snapshot. */
+    public void replay(StateMachine machine) throws IOException {
+        snapshot.restore(machine);
+        log.forEachEntry(entry -> {
+            ByteString command = entry.getStateMachineLogEntry().getLogData();
+            if (!command.isEmpty()) {
+                var _ = machine.apply(command.asReadOnlyByteBuffer().slice());
+            }
+        });
+    }
+
     /** Sends what {@link #succeed} needs to another host. */
     public void pack(OutputStream out) throws IOException {
         ZipOutputStream zip = new ZipOutputStream(out);
@@ -131,13 +142,7 @@ public final class StoppedReplica {
         next.layOut();
         Replica.makePrivate(root);
         if (history.isEarlier()) {
-            snapshot.restore(reader);
-            log.forEachEntry(entry -> {
-                ByteString command = entry.getStateMachineLogEntry().getLogData();
-                if (!command.isEmpty()) {
-                    var _ = reader.apply(command.asReadOnlyByteBuffer().slice());
-                }
-            });
+            replay(reader);
             StateMachine.Snapshot state = reader.capture();
             try {
                 new SnapshotFile(next.snapshot(), seat.cluster)

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +32,7 @@ final class Supervisor {
 
     private final ReplicaConfig config;
     private final StateMachine machine;
-    private final Supplier<Repute> repute;
+    private final Hearsay hearsay;
     private final OtherReplicas peers;
     private final DataDir dir;
     private final Provenance provenance;
@@ -58,8 +57,8 @@ final class Supervisor {
     private Head snapshot = Head.NONE;
     private @Nullable Promised promised;
 
-    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir, Supplier<Repute> repute) {
-        this.repute = repute;
+    Supervisor(ReplicaConfig config, StateMachine machine, DataDir dir, Hearsay hearsay) {
+        this.hearsay = hearsay;
         this.config = config;
         this.machine = machine;
         peers = new OtherReplicas(config, Head.NONE.lineage());
@@ -188,13 +187,13 @@ final class Supervisor {
     /** Ends only by an exception. */
     private void takePart() throws IOException, InterruptedException {
         Standing own = inspect();
-        Rejoin rejoin = new Rejoin(peers.indexes(), own);
-        while (own.isUnused() && repute.get() == Repute.UNKNOWN) {
+        Rejoin rejoin = new Rejoin(peers.indexes(), own, hearsay);
+        while (own.isUnused() && hearsay.repute() == Repute.UNKNOWN) {
             trouble = "it is as it was founded, and waits to hear from other servers whether its group has run";
             pause(TICK);
         }
-        if (own.isUnused() && repute.get() == Repute.HAS_RUN) {
-            rejoin.onGroupHasRun();
+        if (own.isUnused()) {
+            rejoin.onRepute(hearsay.repute());
         }
         if (promised != null) {
             rejoin.remember(promised);

@@ -6,10 +6,25 @@ import hearthcast.common.process.Health;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class RejoinTest {
+    private static final class Seen implements Hearsay {
+        Optional<List<Sighting>> all = Optional.empty();
+
+        @Override
+        public Repute repute() {
+            return Repute.HAS_RUN;
+        }
+
+        @Override
+        public Optional<List<Sighting>> sightings() {
+            return all;
+        }
+    }
+
     private final Rejoin whole = new Rejoin(List.of(1, 2), sound(2, 2, 1));
     private final Rejoin wiped = new Rejoin(List.of(1, 2), lost());
 
@@ -22,6 +37,38 @@ class RejoinTest {
 
         assertThat(whole.floor()).contains(TermIndex.valueOf(4, 60));
         assertThat(whole.term()).isEqualTo(7);
+    }
+
+    @Test
+    void nobodyTakesPartUntilOtherServersHaveAnsweredAndOneDiskReachesWhatTheySaw() {
+        Seen seen = new Seen();
+        Rejoin old = new Rejoin(List.of(1, 2), sound(2, 2, 1), seen);
+        old.onAnswers(Map.of(1, sound(3, 3, 80), 2, sound(3, 3, 70)));
+        assertThat(old.floor()).isEmpty();
+        assertThat(old.obstacle("recover")).contains("no other server says");
+
+        seen.all = Optional.of(List.of(new Sighting(7, 3, 90), new Sighting(8, 5, 500)));
+        old.onAnswers(Map.of(1, sound(3, 3, 80), 2, sound(3, 3, 70)));
+        assertThat(old.floor()).isEmpty();
+        assertThat(old.obstacle("recover")).contains("has lost changes", "`recover`");
+
+        old.onAnswers(Map.of(1, sound(3, 3, 90), 2, sound(3, 3, 70)));
+        assertThat(old.floor()).isPresent();
+    }
+
+    @Test
+    void recoveryOnOneReplicaGivesUpASightingForAllThoughItIsOfAnEarlierRecovery() {
+        Seen seen = new Seen();
+        seen.all = Optional.of(List.of(new Sighting(7, 2 * Health.TERMS_PER_RECOVERY + 1, 90)));
+        Rejoin first = new Rejoin(List.of(1, 2), sound(3, 3, 80), seen);
+        Rejoin second = new Rejoin(List.of(0, 2), sound(3, 3, 80), seen);
+        first.onAnswers(Map.of(1, sound(3, 3, 80), 2, sound(3, 3, 70)));
+
+        assertThat(first.waive()).isTrue();
+        second.onAnswers(Map.of(0, sound(first.term(), 3, 80), 2, sound(3, 3, 70)));
+
+        assertThat(first.floor()).isPresent();
+        assertThat(second.floor()).isPresent();
     }
 
     @Test

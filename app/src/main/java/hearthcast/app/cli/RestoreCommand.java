@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,9 +54,9 @@ abstract class RestoreCommand implements Runnable {
     /** Returns where the earlier data went. */
     abstract List<Path> restore(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException;
 
-    /** The replicas of which the file says nothing, and that keep their data. */
-    Set<Server> spared(Map<Server, Path> dataDirs) {
-        return Set.of();
+    /** The replicas that keep their data, each with the reason. */
+    Map<Server, String> spared(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException {
+        return Map.of();
     }
 
     @Override
@@ -73,9 +72,11 @@ abstract class RestoreCommand implements Runnable {
                 : List.of(opened.spec().server(role, "", index));
         Map<Server, Path> dataDirs = new LinkedHashMap<>();
         replicas.forEach(replica -> dataDirs.put(replica, data == null ? opened.dataDir(replica) : data));
-        dataDirs.keySet().removeAll(spared(dataDirs));
         PrintWriter out = command.commandLine().getOut();
+        Map<Server, String> spared;
         try {
+            spared = spared(opened, dataDirs);
+            dataDirs.keySet().removeAll(spared.keySet());
             restore(opened, dataDirs).forEach(earlier -> out.println("Kept the earlier data in " + earlier));
         } catch (IOException e) {
             throw new BadInput("cannot restore " + file + ": " + e, e);
@@ -84,16 +85,15 @@ abstract class RestoreCommand implements Runnable {
                 replica -> out.println(
                         dataDirs.containsKey(replica)
                                 ? "Restored " + replica.name()
-                                : "Left " + replica.name()
-                                        + " as it is: its group is newer than the backup. If all three have lost their data, add --all-lost"));
-        out.println("This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
+                                : "Left " + replica.name() + " as it is: " + spared.get(replica)));
+        out.println(dataDirs.isEmpty() ? "Nothing was restored." : "This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
     }
 
     @Command(
             name = "restore",
             description = {
                 "Puts a stopped ledger back as it was at a backup, or at a later close that payouts/ holds. Credit given since is lost.",
-                "A group that was added since keeps its data.",
+                "A group that was added since, or still holds later credit, keeps its data.",
                 HOW
             })
     static final class OfLedger extends RestoreCommand {
@@ -108,13 +108,21 @@ abstract class RestoreCommand implements Runnable {
                         "With --index: all three replicas of a group that the backup lacks have lost their data, so it starts empty.")
         boolean areAllLost;
 
+        /**
+         * Rolls back replicas that hold more than the backup. Off, since boxes have forgotten that credit, and are never paid
+         * for it. Turn it on if the later data is itself the fault. It lifts a refusal, and no gain was measured. See
+         * journal/bugs/restore_rolls_back_sound_group.md.
+         */
+        @Option(names = "--accept-loss", description = "Also replace replicas that hold later credit, and give that up.")
+        boolean acceptsLoss;
+
         OfLedger() {
             super(Role.LEDGER);
         }
 
         @Override
-        Set<Server> spared(Map<Server, Path> dataDirs) {
-            return Restore.spared(file, dataDirs, areAllLost);
+        Map<Server, String> spared(ClusterDir opened, Map<Server, Path> dataDirs) throws IOException {
+            return Restore.spared(file, opened, dataDirs, areAllLost, acceptsLoss);
         }
 
         @Override

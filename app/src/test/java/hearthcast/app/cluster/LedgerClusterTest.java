@@ -131,7 +131,7 @@ class LedgerClusterTest extends LedgerStories {
         credit(ANN, 3);
         ledger("close", "2027-03");
         assertThat(ledger("export", "--period", "2027-01")).containsExactly(HEADER, ANN + ",1,1000", BEN + ",1,1000");
-        stopLedger();
+        lose(cluster.spec().ledgers());
 
         byte[] bytes = Files.readAllBytes(backup);
         bytes[150] ^= 1;
@@ -193,6 +193,7 @@ class LedgerClusterTest extends LedgerStories {
         assertThat(ledger("export", "--period", "2027-01")).isEqualTo(january);
 
         stopLedger();
+        lose(grown.ledgerGroup(0));
         assertThat(ledger("restore", backup))
                 .contains("Restored ledger-2")
                 .anyMatch(line -> line.startsWith("Left ledger-3"));
@@ -272,7 +273,7 @@ class LedgerClusterTest extends LedgerStories {
         ledger("close", "2027-02");
         assertOldPeriods();
 
-        stopLedger();
+        lose(cluster.spec().ledgers());
         IoUtil.delete(cluster.payoutsDir().toFile(), false);
         ledger("restore", migrated(OLD.resolve("backup.zip")));
         startLedger();

@@ -5,14 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hearthcast.client.admin.AdminClient;
 import hearthcast.client.cluster.Server;
 import hearthcast.server.control.TestCluster;
-import hearthcast.server.ledger.LedgerServer;
 import java.io.IOException;
-import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups that are restored apart, or that a backup or a folder lacks. */
 class LedgerGroupsRestoreTest extends LedgerStories {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupThatHasLostNothingKeepsItsCreditUnlessThatIsGivenUp(boolean isByIndex) throws Exception {
+        start(2);
+        credit(ANN, 0);
+        credit(BEN, 0);
+        String nightly = backup("nightly");
+        credit(ANN, 1);
+        credit(BEN, 1);
+        awaitAll("ledger_balance_receipts", 2, cluster.spec().ledgerGroup(0));
+        stopLedger();
+        lose(cluster.spec().ledgerGroup(1));
+
+        if (isByIndex) {
+            cluster.spec().ledgers().forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
+        } else {
+            assertThat(ledger("restore", nightly)).anyMatch(line -> line.startsWith("Left ledger-2"));
+        }
+        startLedger();
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",2,2000", BEN + ",1,1000");
+
+        stopLedger();
+        ledger("restore", nightly, "--accept-loss");
+        startLedger();
+        assertThat(ledger("export")).containsExactly(HEADER, ANN + ",1,1000", BEN + ",1,1000");
+    }
+
     @Test
     void aGroupThatIsRestoredAfterTheFirstTakesTheSameWord() throws Exception {
         start(2);
@@ -22,11 +49,7 @@ class LedgerGroupsRestoreTest extends LedgerStories {
         ledger("close", "2027-01");
         IoUtil.delete(cluster.payoutsDir().toFile(), false);
         for (int group = 0; group < 2; group++) {
-            List<Server> replicas = cluster.spec().ledgerGroup(group);
-            replicas.parallelStream().map(server -> running.get(server.index())).forEach(LedgerServer::close);
-            replicas.forEach(server -> running.remove(server.index()));
-            replicas.forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
-            startLedger();
+            restoreOnEachHost(nightly, cluster.spec().ledgerGroup(group));
             ledger("reconcile", "--paid", "2027-01", "--accept-replays", "--accept-loss");
         }
         ledger("close", "2027-02");
@@ -72,11 +95,7 @@ class LedgerGroupsRestoreTest extends LedgerStories {
         ledger("close", "2027-02");
         copyFolder(cluster.payoutsDir(), dir.resolve("current"));
         copyFolder(dir.resolve("stale"), cluster.payoutsDir());
-        List<Server> replicas = cluster.spec().ledgerGroup(1);
-        replicas.parallelStream().map(server -> running.get(server.index())).forEach(LedgerServer::close);
-        replicas.forEach(server -> running.remove(server.index()));
-        replicas.forEach(server -> ledger("restore", nightly, "--index", "" + server.index()));
-        startLedger();
+        restoreOnEachHost(nightly, cluster.spec().ledgerGroup(1));
         credit(BEN, 0);
 
         assertThat(refusal("close", "2027-03")).contains("--paid");

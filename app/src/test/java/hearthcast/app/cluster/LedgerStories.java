@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.app.cli.Main;
 import hearthcast.client.admin.AdminClient;
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
@@ -21,6 +22,7 @@ import hearthcast.protocol.transfer.Chunks;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.server.bootstrap.NewCluster;
 import hearthcast.server.control.TestCluster;
+import hearthcast.server.directory.SightingDesk;
 import hearthcast.server.ledger.LedgerServer;
 import hearthcast.transport.net.DatagramSocket;
 import hearthcast.transport.net.Loop;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -75,9 +78,57 @@ abstract class LedgerStories {
     }
 
     void restoreOnEachHost(String backup) throws IOException {
-        stopLedger();
-        cluster.spec().ledgers().forEach(server -> ledger("restore", backup, "--index", "" + server.index()));
+        restoreOnEachHost(backup, cluster.spec().ledgers());
+    }
+
+    void restoreOnEachHost(String backup, List<Server> lost) throws IOException {
+        lose(lost);
+        lost.forEach(server -> ledger("restore", backup, "--index", "" + server.index()));
         startLedger();
+    }
+
+    void stop(List<Server> replicas) {
+        replicas.stream()
+                .map(server -> running.remove(server.index()))
+                .filter(Objects::nonNull)
+                .toList()
+                .parallelStream()
+                .forEach(LedgerServer::close);
+    }
+
+    void lose(List<Server> replicas) {
+        stop(replicas);
+        replicas.forEach(server -> IoUtil.delete(cluster.dataDir(server).toFile(), false));
+    }
+
+    /** Waits until control keeps a sighting of the first group with so many receipts and periods. */
+    void awaitSighting(long receipts, int periods) throws Exception {
+        awaitSighting(receipts, periods, cluster.spec().controls());
+    }
+
+    void awaitSighting(long receipts, int periods, List<Server> servers) throws Exception {
+        try (AdminClient admin = AdminClient.operator(cluster)) {
+            for (Server server : servers) {
+                TestCluster.eventually(
+                        server.name() + " is told",
+                        () -> Stream.of(admin.get(server, SightingDesk.ROUTE + "?group=0", SightingDesk.Report[].class))
+                                .limit(1)
+                                .anyMatch(told -> told.receipts() == receipts && told.periods() == periods));
+            }
+        }
+    }
+
+    void awaitProblem(List<Server> replicas, String text) throws Exception {
+        try (AdminClient admin = AdminClient.operator(cluster)) {
+            for (Server replica : replicas) {
+                TestCluster.eventually(
+                        replica.name() + " says: " + text,
+                        () -> admin.get(replica, "/status", ServerStatus.class)
+                                .problems()
+                                .toString()
+                                .contains(text));
+            }
+        }
     }
 
     static void copyFolder(Path from, Path to) throws IOException {
@@ -161,11 +212,15 @@ abstract class LedgerStories {
     }
 
     void awaitAll(String metric, double least) throws Exception {
+        awaitAll(metric, least, cluster.spec().ledgers());
+    }
+
+    void awaitAll(String metric, double least, List<Server> replicas) throws Exception {
         try (AdminClient admin = AdminClient.operator(cluster)) {
             TestCluster.eventually(
                     "all replicas have " + metric + " " + least,
                     () ->
-                            ServerSurvey.of(admin, cluster.spec().ledgers(), Duration.ofSeconds(5))
+                            ServerSurvey.of(admin, replicas, Duration.ofSeconds(5))
                                             .answers()
                                             .values()
                                             .stream()

@@ -3,6 +3,8 @@ package hearthcast.app.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hearthcast.client.cluster.Server;
+import hearthcast.raft.Replica;
+import hearthcast.server.bootstrap.Replicas;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -52,11 +54,14 @@ class LedgerWriteOffTest extends LedgerStories {
         startLedger();
         credit(ANN, 1);
         ledger("close", "2027-01");
+        awaitSighting(2, 1);
         stopLedger();
         for (Server server : cluster.spec().ledgers()) {
             copyFolder(dir.resolve(server.name()), cluster.dataDir(server));
         }
         startLedger();
+        awaitProblem(cluster.spec().ledgers(), "has lost changes");
+        Replica.recover(Replicas.dir(cluster.dataDir(cluster.spec().ledgers().getFirst())));
         assertThat(refusal("close", "2027-02")).contains("is older than");
         assertThat(refusal("reconcile", "--paid", "2027-01", "--accept-replays"))
                 .contains("--accept-loss");

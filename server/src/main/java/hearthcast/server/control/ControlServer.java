@@ -22,6 +22,7 @@ import hearthcast.daemon.admin.Listener;
 import hearthcast.raft.Replica;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySupply;
+import hearthcast.server.directory.SightingDesk;
 import hearthcast.server.directory.Restarts;
 import hearthcast.server.health.HomeWatch;
 import hearthcast.server.isp.IspPieces;
@@ -112,6 +113,7 @@ public final class ControlServer implements AutoCloseable {
         cluster.trust().keepIn(dataDir);
         var _ = cluster.directorySigningKey();
         admin = resources.add(AdminServer.start(cluster, me));
+        SightingDesk.serve(admin, dataDir);
         admin.health("directory", this::directoryProblem);
         gate = new EnrolmentGate(resources, me, () -> listing, () -> listing != null && isInForce(), admin.metrics());
         homes = resources.add(Listener.tls(me.listenAt(me.port()), cluster.tls(), null, gate::beforeHandshake));

@@ -183,6 +183,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         Listener homes = me.role() == Role.SCHEDULER ? Listener.plain(me.listenAt(me.port())) : null;
         DirectorySync sync = new DirectorySync(cluster, me, dataDir, homes, meter);
         sync.serve(admin);
+        SightingDesk.serve(admin, dataDir);
         sync.follow();
         return sync;
     }
@@ -202,6 +203,10 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         awaitFirst(listed, "a directory that lists ledger group " + group + " (a new one needs `hearthcast apply`)");
         return fewestGroupsAtControl.get() <= group
                 && Replicas.knowsEveryGroup(listing().settings());
+    }
+
+    public Optional<ClusterSpec> specIfAny() {
+        return Optional.ofNullable(current()).map(now -> now.settings().spec());
     }
 
     public Repute reputeOfLedger(int group) {

@@ -32,7 +32,7 @@ import org.agrona.IoUtil;
  * The ledger's public interface, across all its groups. Reads are linearizable within each group, so they see every
  * credit acknowledged before they began. A cluster.toml that lacks a group is {@link BadInput}. Thread-safe.
  */
-public final class LedgerClient implements AutoCloseable {
+public class LedgerClient implements AutoCloseable {
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
     /** {@link Periods} as any release sends them. */

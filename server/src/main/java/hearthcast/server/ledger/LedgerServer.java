@@ -17,7 +17,6 @@ import hearthcast.daemon.admin.AdminServer;
 import hearthcast.protocol.Env;
 import hearthcast.protocol.auth.Keyring;
 import hearthcast.raft.Replica;
-import hearthcast.raft.Repute;
 import hearthcast.server.bootstrap.Replicas;
 import hearthcast.server.directory.DirectorySync;
 import hearthcast.server.directory.LedgerMark;
@@ -28,7 +27,6 @@ import hearthcast.transport.net.Loop;
 import hearthcast.transport.net.LoopEnv;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -107,10 +105,11 @@ public final class LedgerServer implements AutoCloseable {
         }
         boolean isFounded = group == 0 || Replicas.hasData(dataDir);
         SharedAccounts accounts = new SharedAccounts(new Accounts());
-        Replica replica = own(Replica.start(
-                Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES),
-                accounts,
-                () -> Files.exists(Replicas.wordOfFounding(dataDir)) ? Repute.NEW : directory.reputeOfLedger(group)));
+        AdminClient client = own(AdminClient.server(cluster));
+        Onlookers onlookers = new Onlookers(cluster, me, dataDir, directory, client);
+        Replica replica = own(
+                Replica.start(Replicas.config(cluster, me, dataDir, peers, SNAPSHOT_EVERY_BYTES), accounts, onlookers));
+        repeat("ledger-onlookers", () -> onlookers.attend(replica, accounts));
         var _ = replica.failure().whenComplete((_, problem) -> failure.completeExceptionally(problem));
         admin.watch(replica::health);
         admin.health(
@@ -126,7 +125,6 @@ public final class LedgerServer implements AutoCloseable {
         directory.awaitListed();
         listedGroups = () -> directory.spec().ledgerGroups();
         ReceiptKeys keys = new ReceiptKeys(() -> directory.listing().settings().keys());
-        AdminClient client = own(AdminClient.server(cluster));
         Quota quota = Senders.quota(admin.metrics());
         InetSocketAddress own = me.listenAt(me.port());
         Reserving reserving = (host, front) -> new Reserver<>(
