@@ -98,7 +98,9 @@ final class Rejoin {
                 lower(peer, standing.last());
             }
         });
-        if (!reachesSightings && promisedFloor().isPresent() && hearsay.sightings().isPresent()) {
+        if (!reachesSightings
+                && promisedFloor().isPresent()
+                && hearsay.sightings().isPresent()) {
             if (beginsAnew && missedSighting().isPresent()) {
                 term = termOfRecovery();
             }
@@ -120,7 +122,8 @@ final class Rejoin {
                 .filter(Standing::hasSnapshot)
                 .toList();
         return hearsay.sightings().orElse(List.of()).stream()
-                .filter(seen -> !disks.isEmpty() && seen.lineage() == disks.getFirst().lineage())
+                .filter(seen ->
+                        !disks.isEmpty() && seen.lineage() == disks.getFirst().lineage())
                 .filter(seen -> seen.recoveries() >= term / Health.TERMS_PER_RECOVERY)
                 .filter(seen -> disks.stream().noneMatch(seen::isReachedBy))
                 .max(Comparator.comparing(Sighting::position));
@@ -269,7 +272,8 @@ final class Rejoin {
             return "";
         }
         if (hearsay.sightings().isEmpty()) {
-            return "no other server says how far its group had come; start control, or on two replicas" + risk.substring(1);
+            return "no other server says how far its group had come; start control, or on two replicas"
+                    + risk.substring(1);
         }
         return missedSighting().isEmpty()
                 ? ""

@@ -23,6 +23,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -39,6 +40,9 @@ final class LedgerTasks {
     private static final String HEADER = "box,receipts,bytes";
     private static final int OUTPUT_BUFFER_CHARS = 1 << 16;
     private static final int MOST_WAIT_S = 86_400;
+
+    /** A box's own default upload rate, so no box that keeps to that is ever held. */
+    private static final int CEILING_MBPS = 20;
 
     private LedgerTasks() {}
 
@@ -185,12 +189,13 @@ final class LedgerTasks {
         @Parameters(paramLabel = "NAME", description = "For example, 2027-01.")
         String name;
 
-        /** The default is a box's own default upload rate, so no box that keeps to that is ever held. */
         @Option(
                 names = "--ceiling-mbps",
                 paramLabel = "MBPS",
-                description = "Pays no box for more than this rate over the whole period. Default: ${DEFAULT-VALUE}.")
-        BigDecimal ceilingMbps = BigDecimal.valueOf(20);
+                description =
+                        "Pays no box for more than this rate over the whole period. Default: " + CEILING_MBPS + ".")
+        @Nullable
+        BigDecimal statedMbps;
 
         /**
          * Lets a period close after a calendar has jumped. Off, since nothing checks it. Turn it on when close asks for
@@ -205,6 +210,7 @@ final class LedgerTasks {
 
         @Override
         void run(LedgerClient ledger, PrintWriter out) throws IOException {
+            BigDecimal ceilingMbps = statedMbps == null ? BigDecimal.valueOf(CEILING_MBPS) : statedMbps;
             Options.requireWithin("--ceiling-mbps", ceilingMbps, 0, Mbps.MAX);
             if (Mbps.toBytesPerS(ceilingMbps) == 0) {
                 throw new BadInput("--ceiling-mbps must be above 0, or the period would pay nothing");
@@ -213,8 +219,27 @@ final class LedgerTasks {
                 throw new BadInput("--length-s must not be negative");
             }
             Duration length = lengthS == null ? null : Duration.ofSeconds(lengthS);
-            payouts(ledger).close(name, new Ceiling(Mbps.toBytesPerS(ceilingMbps), length));
-            out.println("Period " + name + " is closed.");
+            Payouts.Closing closing = payouts(ledger).close(name, new Ceiling(Mbps.toBytesPerS(ceilingMbps), length));
+            for (String other : closing.alsoSaved()) {
+                command.commandLine()
+                        .getErr()
+                        .println(
+                                "An earlier close ended period " + other
+                                        + ", and it is now saved here. Its credit is in no other period: pay it, unless that is done.");
+            }
+            String when = closing.ended()
+                    .map(at -> " at " + at.truncatedTo(ChronoUnit.SECONDS))
+                    .orElse("");
+            if (!closing.hasCeiling() && (statedMbps != null || lengthS != null)) {
+                throw new BadInput("period " + name + " was closed" + when + " with another ceiling, which cannot be"
+                        + " changed; `hearthcast ledger export --period " + name
+                        + " --held` lists what that holds back");
+            }
+            out.println(
+                    closing.wasClosed()
+                            ? "Period " + name + " was already closed" + when
+                                    + ". Nothing more was closed, and credit since then needs a new name."
+                            : "Period " + name + " is closed.");
         }
     }
 

@@ -81,12 +81,14 @@ abstract class RestoreCommand implements Runnable {
         } catch (IOException e) {
             throw new BadInput("cannot restore " + file + ": " + e, e);
         }
-        replicas.forEach(
-                replica -> out.println(
-                        dataDirs.containsKey(replica)
-                                ? "Restored " + replica.name()
-                                : "Left " + replica.name() + " as it is: " + spared.get(replica)));
-        out.println(dataDirs.isEmpty() ? "Nothing was restored." : "This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
+        replicas.forEach(replica -> out.println(
+                dataDirs.containsKey(replica)
+                        ? "Restored " + replica.name()
+                        : "Left " + replica.name() + " as it is: " + spared.get(replica)));
+        out.println(
+                dataDirs.isEmpty()
+                        ? "Nothing was restored."
+                        : "This is in force on no server yet. Start the replicas; `hearthcast status` passes once it is.");
     }
 
     @Command(
@@ -113,7 +115,9 @@ abstract class RestoreCommand implements Runnable {
          * for it. Turn it on if the later data is itself the fault. It lifts a refusal, and no gain was measured. See
          * journal/bugs/restore_rolls_back_sound_group.md.
          */
-        @Option(names = "--accept-loss", description = "Also replace replicas that hold later credit, and give that up.")
+        @Option(
+                names = "--accept-loss",
+                description = "Also replace replicas that hold later credit, and give that up.")
         boolean acceptsLoss;
 
         OfLedger() {

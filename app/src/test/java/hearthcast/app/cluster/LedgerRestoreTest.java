@@ -1,6 +1,7 @@
 package hearthcast.app.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,36 @@ class LedgerRestoreTest extends LedgerStories {
         ledger("reconcile", "--paid", "2027-01", "--paid", "2027-02", "--accept-replays", "--accept-loss");
         ledger("close", "2027-03");
         assertThat(ledger("export", "--period", "2027-03")).containsExactly(HEADER);
+    }
+
+    @Test
+    void aRepeatedCloseSaysSoAndRefusesAnotherCeiling() throws Exception {
+        start(1);
+        for (String name : List.of("first", "second")) {
+            assertThat(ledger("close", name, "--ceiling-mbps", "5")).containsExactly("Period " + name + " is closed.");
+            assertThat(ledger("close", name, "--ceiling-mbps", "5"))
+                    .singleElement(STRING)
+                    .contains("already closed at");
+            assertThat(ledger("close", name)).singleElement(STRING).contains("already closed at");
+            assertThat(refusal("close", name, "--ceiling-mbps", "0.5")).contains("another ceiling");
+            assertThat(refusal("close", name, "--length-s", "9000")).contains("another ceiling");
+        }
+    }
+
+    @Test
+    void aFolderThatLacksTheLastCloseDoesNotReconcileALoneGroupUnasked() throws Exception {
+        start(1);
+        String nightly = backup("nightly");
+        ledger("close", "2027-01");
+        copyFolder(cluster.payoutsDir(), dir.resolve("stale"));
+        credit(ANN, 0);
+        ledger("close", "2027-02");
+        awaitSighting(1, 2);
+        copyFolder(dir.resolve("stale"), cluster.payoutsDir());
+        restoreOnEachHost(nightly);
+        credit(ANN, 0);
+
+        assertThat(refusal("close", "2027-03")).contains("--paid");
     }
 
     @Test

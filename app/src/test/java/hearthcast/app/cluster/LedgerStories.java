@@ -219,14 +219,10 @@ abstract class LedgerStories {
         try (AdminClient admin = AdminClient.operator(cluster)) {
             TestCluster.eventually(
                     "all replicas have " + metric + " " + least,
-                    () ->
-                            ServerSurvey.of(admin, replicas, Duration.ofSeconds(5))
-                                            .answers()
-                                            .values()
-                                            .stream()
-                                            .filter(status -> status.sum(metric) >= least)
-                                            .count()
-                                    == ClusterSpec.REPLICAS);
+                    () -> ServerSurvey.of(admin, replicas, Duration.ofSeconds(5)).answers().values().stream()
+                                    .filter(status -> status.sum(metric) >= least)
+                                    .count()
+                            == ClusterSpec.REPLICAS);
         }
     }
 

@@ -34,7 +34,7 @@ final class BalanceStream {
      *
      * @param history where the accounts stood at that close, or at some time after it
      */
-    record Ending(Moment at, Ancestry history) {}
+    record Ending(Moment at, long ceilingBytes, Ancestry history) {}
 
     private BalanceStream() {}
 
@@ -63,12 +63,14 @@ final class BalanceStream {
 
     /** Reads a whole period. Empty for one that an earlier release saved. */
     static Optional<Ending> readEnding(InputStream stream) throws IOException {
-        read(stream, (_, _) -> {});
+        long ceilingBytes = read(stream, (_, _) -> {});
         DataInputStream in = new DataInputStream(new ByteArrayInputStream(stream.readAllBytes()));
         return in.available() == 0
                 ? Optional.empty()
                 : Optional.of(new Ending(
-                        new Moment(in.readLong(), 0), new Ancestry(AccountsFormat.readForks(in), in.readLong())));
+                        new Moment(in.readLong(), 0),
+                        ceilingBytes,
+                        new Ancestry(AccountsFormat.readForks(in), in.readLong())));
     }
 
     private static void writeBlocks(ChunkSource accounts, Function<Account, Earned> part, OutputStream out)
@@ -96,7 +98,8 @@ final class BalanceStream {
         writeBlock(END, List.of(), out);
     }
 
-    static void read(InputStream stream, Payouts.Pass rows) throws IOException {
+    /** Returns the ceiling. */
+    static long read(InputStream stream, Payouts.Pass rows) throws IOException {
         DataInputStream in = new DataInputStream(stream);
         int version = in.readByte();
         if (version != VERSION && version != WITH_CEILING) {
@@ -111,6 +114,7 @@ final class BalanceStream {
                         new Earned(block.getLong(), block.getLong(), block.getLong(), block.getLong()), ceilingBytes);
             }
         }
+        return ceilingBytes;
     }
 
     private static void writeBlock(int count, List<Earned> rows, OutputStream out) throws IOException {

@@ -39,6 +39,28 @@ public record Ceiling(long bytesPerS, @Nullable Duration statedLength) {
         return (long) ((lengthMs + CREDIT_LAG_MS) / 1e3 * (double) bytesPerS);
     }
 
+    /** Whether a period that was closed with this has that ceiling. */
+    boolean gives(long ceilingBytes, Moment began, long foundedMs, Moment ended) {
+        Moment whole = ended.operatorMs() == 0 ? new Moment(ended.ledgerMs(), ended.ledgerMs()) : ended;
+        try {
+            return bytes(new Moment(began.ledgerMs(), 0), foundedMs, whole) == ceilingBytes;
+        } catch (BadInput _) {
+            return false;
+        }
+    }
+
+    /** For a group that closes a period only now, and so adds the credit since its end: the same rate, for that much longer. */
+    static long extended(long ceilingBytes, Moment began, long foundedMs, Moment ended, Moment now) {
+        long byLedger = now.ledgerMs() - ended.ledgerMs();
+        long lateMs = ended.operatorMs() == 0 ? byLedger : Math.min(byLedger, now.operatorMs() - ended.operatorMs());
+        long lengthMs = Math.max(0, ended.ledgerMs() - (began.equals(Moment.UNKNOWN) ? foundedMs : began.ledgerMs()));
+        return lateMs <= SLACK_MS
+                ? ceilingBytes
+                : (long) ((double) ceilingBytes
+                        * (double) (lengthMs + CREDIT_LAG_MS + lateMs)
+                        / (double) (lengthMs + CREDIT_LAG_MS));
+    }
+
     /** The ledger was not there when it began. The shorter length only holds pay back, which can be put right. */
     private static long firstLengthMs(long foundedMs, Moment now) {
         return LongStream.of(now.ledgerMs() - foundedMs, now.operatorMs() - foundedMs)

@@ -11,6 +11,7 @@ import hearthcast.core.ledger.Periods;
 import hearthcast.core.ledger.Records;
 import hearthcast.core.ledger.Settlement;
 import hearthcast.protocol.auth.HomeId;
+import hearthcast.server.directory.SightingDesk;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +24,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
@@ -43,7 +43,7 @@ public class LedgerClient implements AutoCloseable {
         }
     }
 
-    private final UUID clusterId;
+    private final ClusterDir cluster;
     private final AdminClient admin;
     private final List<LedgerGroup> groups;
 
@@ -53,7 +53,7 @@ public class LedgerClient implements AutoCloseable {
 
     /** Each call waits up to {@code patience} for a group to have a leader, then throws {@link IOException}. */
     public LedgerClient(ClusterDir cluster, Duration patience) {
-        this.clusterId = cluster.clusterId();
+        this.cluster = cluster;
         this.admin = AdminClient.operator(cluster);
         this.groups = IntStream.range(0, cluster.spec().ledgerGroups())
                 .mapToObj(group -> new LedgerGroup(group, cluster.spec(), admin, patience))
@@ -108,7 +108,7 @@ public class LedgerClient implements AutoCloseable {
 
     /** Writes every group's whole state to a file, in place of any other. It appears complete or not at all. */
     public void backup(Path file) throws IOException {
-        Archive.BACKUP.write(file, clusterId, scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
+        Archive.BACKUP.write(file, cluster.clusterId(), scratch -> download(LedgerRoutes.BACKUP, allGroups(), scratch));
     }
 
     /** Asks each of the group's replicas to start a snapshot now; {@link #health} counts those finished. */
@@ -128,6 +128,17 @@ public class LedgerClient implements AutoCloseable {
     /** The first group's calendar stands for the ledger's. */
     Moment now() throws IOException {
         return new Moment(groups.getFirst().calendarMs(), System.currentTimeMillis());
+    }
+
+    /** The most that the group has ever known, even before a restore. Empty if none of its {@link Onlookers} answers. */
+    OptionalInt mostPeriodsSeen(int group) {
+        return Onlookers.reports(
+                        cluster, group, Onlookers.of(cluster.spec(), group).toList(), admin)
+                .map(reports -> OptionalInt.of(reports.stream()
+                        .mapToInt(SightingDesk.Report::periods)
+                        .max()
+                        .orElse(0)))
+                .orElse(OptionalInt.empty());
     }
 
     Periods periods(int group) throws IOException {

@@ -23,7 +23,7 @@ public record OldArchives(ClusterDir cluster, String keptSuffix, boolean accepts
             return;
         }
         PayoutFiles files = new PayoutFiles(cluster);
-        files.whileLocked(() -> {
+        var _ = files.whileLocked(() -> {
             for (Path file : files.all()) {
                 try {
                     var _ = convert(file.equals(files.backup()) ? Archive.BACKUP : Archive.PAYOUT, file);
@@ -31,6 +31,7 @@ public record OldArchives(ClusterDir cluster, String keptSuffix, boolean accepts
                     onRefusal.accept(refusal);
                 }
             }
+            return files;
         });
     }
 

@@ -49,7 +49,6 @@ final class Onlookers implements Hearsay {
     private final ClusterDir cluster;
     private final Server me;
     private final int group;
-    private final String route;
     private final Path wordOfFounding;
     private final DirectorySync directory;
     private final AdminClient client;
@@ -61,7 +60,6 @@ final class Onlookers implements Hearsay {
         this.cluster = cluster;
         this.me = me;
         this.group = me.index() / ClusterSpec.REPLICAS;
-        this.route = SightingDesk.ROUTE + "?group=" + group;
         this.wordOfFounding = Replicas.wordOfFounding(dataDir);
         this.directory = directory;
         this.client = client.withTimeout(TIMEOUT);
@@ -108,25 +106,35 @@ final class Onlookers implements Hearsay {
     }
 
     private Optional<List<Sighting>> ask() {
-        Map<Server, List<Report>> answers =
-                ServerSurvey.of(servers(), this::reportsOf).answers();
+        return reports(cluster, group, servers(), client)
+                .map(reports -> reports.stream().map(Report::sighting).toList());
+    }
+
+    /** Empty if none answers. */
+    static Optional<List<Report>> reports(ClusterDir cluster, int group, List<Server> servers, AdminClient client) {
+        Map<Server, List<Report>> answers = ServerSurvey.of(
+                        servers, server -> reportsOf(server, group, client.withTimeout(TIMEOUT)))
+                .answers();
         return answers.isEmpty()
                 ? Optional.empty()
                 : Optional.of(answers.values().stream()
                         .flatMap(List::stream)
                         .filter(report -> report.cluster().equals(cluster.clusterId()))
-                        .map(Report::sighting)
                         .toList());
     }
 
-    private List<Report> reportsOf(Server server) throws IOException {
+    private static List<Report> reportsOf(Server server, int group, AdminClient client) throws IOException {
         try {
-            return List.of(client.get(server, route, Report[].class));
+            return List.of(client.get(server, route(group), Report[].class));
         } catch (Unauthorized e) {
             throw e;
         } catch (BadInput _) {
             return List.of(); // 0.7.0 has no such route
         }
+    }
+
+    private static String route(int group) {
+        return SightingDesk.ROUTE + "?group=" + group;
     }
 
     /** Each on a thread of its own, so that a silent one delays no other. */
@@ -145,7 +153,7 @@ final class Onlookers implements Hearsay {
 
     private void tell(Server server, Report report) {
         try {
-            client.send(server, "POST", route, Json.MAPPER.writeValueAsBytes(report));
+            client.send(server, "POST", route(group), Json.MAPPER.writeValueAsBytes(report));
         } catch (IOException | BadInput e) {
             LOG.debug("{} was not told: {}", server.name(), e.getMessage());
         } finally {
@@ -165,17 +173,19 @@ final class Onlookers implements Hearsay {
     /** By the local file and by the directory, since either may be the older. */
     private List<Server> servers() {
         return Stream.concat(Stream.of(cluster.spec()), directory.specIfAny().stream())
-                .flatMap(spec -> Stream.of(Role.CONTROL, Role.ORIGIN, Role.SCHEDULER)
-                        .flatMap(role -> some(spec, role)))
+                .flatMap(spec -> of(spec, group))
                 .distinct()
                 .toList();
     }
 
     /** Groups take turns. */
-    private Stream<Server> some(ClusterSpec spec, Role role) {
-        List<Server> all =
-                spec.servers().stream().filter(server -> server.role() == role).toList();
-        return IntStream.range(0, Math.min(OF_EACH_ROLE, all.size()))
-                .mapToObj(turn -> all.get((OF_EACH_ROLE * group + turn) % all.size()));
+    static Stream<Server> of(ClusterSpec spec, int group) {
+        return Stream.of(Role.CONTROL, Role.ORIGIN, Role.SCHEDULER).flatMap(role -> {
+            List<Server> all = spec.servers().stream()
+                    .filter(server -> server.role() == role)
+                    .toList();
+            return IntStream.range(0, Math.min(OF_EACH_ROLE, all.size()))
+                    .mapToObj(turn -> all.get((OF_EACH_ROLE * group + turn) % all.size()));
+        });
     }
 }

@@ -25,8 +25,8 @@ final class PayoutFiles {
     /** Many times what the close of a full ledger takes. */
     private static final Duration TURN_PATIENCE = Duration.ofMinutes(10);
 
-    interface Work {
-        void run() throws IOException;
+    interface Work<T> {
+        T run() throws IOException;
     }
 
     private final Path folder;
@@ -73,11 +73,11 @@ final class PayoutFiles {
     }
 
     /** Waits until no other close uses this folder, so that an earlier one's backup never replaces a later one's. */
-    void whileLocked(Work work) throws IOException {
-        whileLocked(TURN_PATIENCE, work);
+    <T> T whileLocked(Work<T> work) throws IOException {
+        return whileLocked(TURN_PATIENCE, work);
     }
 
-    void whileLocked(Duration patience, Work work) throws IOException {
+    <T> T whileLocked(Duration patience, Work<T> work) throws IOException {
         // The kernel's lock is the whole process's, and closing any descriptor of the file lets go of it.
         synchronized (PayoutFiles.class) {
             try (FileChannel channel =
@@ -88,7 +88,7 @@ final class PayoutFiles {
                                 + ": let it finish or end it, and run this again");
                     }
                 }
-                work.run();
+                return work.run();
             }
         }
     }
@@ -104,7 +104,7 @@ final class PayoutFiles {
                 .toList();
     }
 
-    private List<String> names() throws IOException {
+    List<String> names() throws IOException {
         if (!Files.exists(folder)) {
             return List.of();
         }

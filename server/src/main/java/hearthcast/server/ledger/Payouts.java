@@ -7,8 +7,10 @@ import hearthcast.core.ledger.GroupStanding;
 import hearthcast.core.ledger.Moment;
 import hearthcast.core.ledger.Periods;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Payout periods across all groups, so that each credit is in exactly one payout whatever is added, mistyped or restored.
@@ -21,6 +23,15 @@ public final class Payouts {
     public interface Pass {
         void accept(Earned row, long ceilingBytes);
     }
+
+    /**
+     * What a close found.
+     *
+     * @param wasClosed every group had closed the period before
+     * @param hasCeiling false if an earlier attempt gave the period another than was asked for now
+     * @param alsoSaved earlier periods that this folder lacked, as after a close that was cut short
+     */
+    public record Closing(boolean wasClosed, Optional<Instant> ended, boolean hasCeiling, List<String> alsoSaved) {}
 
     private final long foundedMs;
     private final LedgerClient ledger;
@@ -35,32 +46,40 @@ public final class Payouts {
     }
 
     /** Ends the open period under this name, and saves it. Repeating it changes nothing, or finishes a partial attempt. */
-    public void close(String name, Ceiling ceiling) throws IOException {
+    public Closing close(String name, Ceiling ceiling) throws IOException {
         LedgerRoutes.checkedName(name);
         files.requireWritable();
-        files.whileLocked(() -> {
-            reconciliation.catchUp();
-            // The ledger ignores a close if it has closed another since the list was read, which may be unsaved.
-            for (PeriodSpans spans = finishKept(); !spans.knows(name); spans = finishKept()) {
-                List<Periods> groups = spans.groups();
-                if (groups.getFirst().names().stream().anyMatch(name::equalsIgnoreCase)) {
-                    throw new BadInput("a period's name differs from " + name
-                            + " only in case, and some disks would give the two one file");
-                }
-                Moment now = ledger.now();
-                long ceilingBytes = ceiling.bytes(groups.getFirst().began(), foundedMs, now);
-                ledger.closePeriod(
-                        0,
-                        name,
-                        now,
-                        groups.size(),
-                        ceilingBytes,
-                        groups.getFirst().open());
-            }
-        });
-        if (!files.has(name)) {
-            throw missing(name);
+        try {
+            return closeInTurn(name, ceiling);
+        } catch (IOException e) {
+            throw new IOException(
+                    e.getMessage() + "; period " + name + " may have ended, so repeat this with the same name", e);
         }
+    }
+
+    private Closing closeInTurn(String name, Ceiling ceiling) throws IOException {
+        return files.whileLocked(() -> {
+            List<String> savedBefore = files.names();
+            reconciliation.catchUp();
+            PeriodSpans spans = closable();
+            boolean isNew = !spans.knows(name);
+            boolean wasWhole =
+                    !isNew && (files.has(name) || spans.unclosed(name).isEmpty());
+            // The ledger ignores a close if it has closed another since the list was read, which may be unsaved.
+            for (spans = finishKept(); !spans.knows(name); spans = finishKept()) {
+                begin(name, ceiling, spans);
+            }
+            if (!files.has(name)) {
+                throw missing(name);
+            }
+            return new Closing(
+                    wasWhole,
+                    ended(name, spans).map(end -> Instant.ofEpochMilli(end.ledgerMs())),
+                    isNew || hasCeiling(name, ceiling, spans),
+                    files.names().stream()
+                            .filter(other -> !other.equals(name) && !savedBefore.contains(other))
+                            .toList());
+        });
     }
 
     /** Gives all rows to each pass in turn. No row is delivered unless all can be. */
@@ -115,26 +134,64 @@ public final class Payouts {
         if (obstacle.isPresent()) {
             throw new BadInput(obstacle.get());
         }
-        return new PeriodSpans(groups.stream().map(GroupStanding::periods).toList());
+        return Reconciliation.spans(groups);
+    }
+
+    /** In the first group, so that of two closes at once only one begins. */
+    private void begin(String name, Ceiling ceiling, PeriodSpans spans) throws IOException {
+        if (spans.names().stream().anyMatch(name::equalsIgnoreCase)) {
+            throw new BadInput("a period's name differs from " + name
+                    + " only in case, and some disks would give the two one file");
+        }
+        Moment now = ledger.now();
+        ledger.closePeriod(
+                0,
+                name,
+                now,
+                spans.groups().size(),
+                ceiling.bytes(spans.began(), foundedMs, now),
+                spans.groups().getFirst().open());
     }
 
     private boolean closesAnother(PeriodSpans spans) throws IOException {
         for (String name : spans.kept()) {
             List<Integer> unclosed = files.has(name) ? List.of() : spans.unclosed(name);
-            for (int group : unclosed) {
-                ledger.closePeriod(
-                        group,
-                        name,
-                        new Moment(spans.closed(name).atMs(), 0),
-                        spans.span(name),
-                        spans.closed(name).ceilingBytes(),
-                        spans.groups().get(group).open());
-            }
             if (!unclosed.isEmpty()) {
+                Moment ended = spans.ended(name).orElseThrow();
+                long first = spans.closings(name)
+                        .mapToLong(Periods.Closed::ceilingBytes)
+                        .min()
+                        .orElseThrow();
+                Moment now = ledger.now();
+                for (int group : unclosed) {
+                    Periods ours = spans.groups().get(group);
+                    long ceilingBytes = Ceiling.extended(first, ours.began(), foundedMs, ended, now);
+                    ledger.closePeriod(group, name, ended, spans.span(name), ceilingBytes, ours.open());
+                }
                 return true;
             }
         }
         return false;
+    }
+
+    private Optional<Moment> ended(String name, PeriodSpans spans) {
+        return spans.ended(name).or(() -> files.ending(name, 0).map(BalanceStream.Ending::at));
+    }
+
+    /** Only bytes are recorded, so this looks for an earlier end from which that rate gives them. */
+    private boolean hasCeiling(String name, Ceiling ceiling, PeriodSpans spans) {
+        Optional<Long> recorded = spans.closings(name)
+                .map(Periods.Closed::ceilingBytes)
+                .min(Long::compare)
+                .or(() -> files.ending(name, 0).map(BalanceStream.Ending::ceilingBytes));
+        Optional<Moment> ended = ended(name, spans);
+        Stream<Moment> starts = spans.names().reversed().stream()
+                .filter(other -> !other.equals(name))
+                .flatMap(other -> ended(other, spans).stream());
+        return recorded.isPresent()
+                && ended.isPresent()
+                && Stream.concat(Stream.of(Moment.UNKNOWN), starts)
+                        .anyMatch(began -> ceiling.gives(recorded.get(), began, foundedMs, ended.get()));
     }
 
     private BadInput missing(String name) {

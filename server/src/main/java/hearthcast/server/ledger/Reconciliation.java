@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -68,8 +69,7 @@ public final class Reconciliation {
             }
         }
         Set<String> learned = new LinkedHashSet<>();
-        // The first group goes last, because what it knows decides for the others if this has to be repeated.
-        for (int group : ledger.allGroups().reversed()) {
+        for (int group : ledger.allGroups()) {
             learned.addAll(settle(group, groups, latest, word));
         }
         return List.copyOf(learned);
@@ -79,7 +79,7 @@ public final class Reconciliation {
     public void catchUp() throws IOException {
         List<GroupStanding> groups = ledger.standings();
         LatestClose latest = latest(groups);
-        for (int group : ledger.allGroups().reversed()) {
+        for (int group : ledger.allGroups()) {
             GroupStanding ours = groups.get(group);
             boolean isBehind = ours.basis().isCaughtUp()
                     || latest.isNewsTo(group, ours)
@@ -90,13 +90,18 @@ public final class Reconciliation {
         }
     }
 
-    /** Whether the first group has closed a period of which neither this group nor the folder knows, as another folder's. */
-    private boolean isStale(int group, List<GroupStanding> groups, LatestClose latest) {
-        return groups.getFirst().periods().closed().stream()
-                .anyMatch(period -> group < period.groups()
-                        && !groups.get(group).periods().knows(period.name())
-                        && !latest.periods(0).knows(period.name())
-                        && !files.has(period.name()));
+    /** Whether there may be a period, as another folder's, of which neither this group nor the folder knows. */
+    private boolean isStale(int group, List<GroupStanding> groups, LatestClose latest) throws IOException {
+        Periods ours = groups.get(group).periods();
+        Set<String> known = new HashSet<>(ours.names());
+        known.addAll(latest.periods(group).names());
+        known.addAll(files.unknownTo(group, ours));
+        return !known.containsAll(spans(groups).missedBy(group))
+                || ledger.mostPeriodsSeen(group).orElse(Integer.MAX_VALUE) > known.size();
+    }
+
+    static PeriodSpans spans(List<GroupStanding> groups) {
+        return new PeriodSpans(groups.stream().map(GroupStanding::periods).toList());
     }
 
     /** Why no period can be closed yet, if that is so. */
@@ -274,22 +279,27 @@ public final class Reconciliation {
 
     /** False only if the group is known to have been added after the period was closed. */
     private static boolean maySpan(String name, int group, List<GroupStanding> groups, LatestClose latest, Word word) {
-        if (latest.periods(0).knows(name)) {
-            return latest.periods(group).knows(name) || group < new PeriodSpans(latest.periods()).span(name);
-        }
-        Periods first = groups.getFirst().periods();
-        Periods ours = groups.get(group).periods();
-        int period = first.find(name);
-        if (period < 0 || ours.knows(name)) {
-            return true;
-        }
-        int span = first.closed().get(period).groups();
+        PeriodSpans saved = new PeriodSpans(latest.periods());
+        int span = Math.max(saved.span(name), spans(groups).span(name));
         if (span > 0) {
             return group < span;
         }
+        if (saved.knows(name)) {
+            return group == 0 || latest.periods(group).knows(name);
+        }
+        Periods ours = groups.get(group).periods();
+        Optional<Periods> closer = groups.stream()
+                .map(GroupStanding::periods)
+                .filter(periods -> periods.find(name) >= 0)
+                .findFirst();
+        if (closer.isEmpty() || group == 0 || ours.knows(name)) {
+            return true;
+        }
         // The first release recorded no span. The group's own periods may show whether it came before or after.
         if (ours.open() > 0) {
-            return first.closedNames().subList(0, period).stream().anyMatch(ours::knows);
+            return closer.get().closedNames().stream()
+                    .takeWhile(earlier -> !earlier.equals(name))
+                    .anyMatch(ours::knows);
         }
         if (word.carried() == UnreconciledRestore.Carried.UNKNOWN) {
             throw new BadInput("the release that closed " + name + " did not record whether ledger group " + group

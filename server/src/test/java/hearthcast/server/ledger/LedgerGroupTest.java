@@ -124,11 +124,12 @@ class LedgerGroupTest {
                 .start();
         try {
             assertThat(paused.getInputStream().read()).isEqualTo('\n');
-            assertThatThrownBy(() -> files.whileLocked(Duration.ZERO, () -> {})).hasMessageContaining("is still using");
+            assertThatThrownBy(() -> files.whileLocked(Duration.ZERO, () -> null))
+                    .hasMessageContaining("is still using");
         } finally {
             paused.destroyForcibly().waitFor();
         }
-        files.whileLocked(Duration.ZERO, () -> {});
+        files.whileLocked(Duration.ZERO, () -> null);
     }
 
     private static AdminServer serve(Resources running, ClusterDir dir, Server replica, Health.State state)
