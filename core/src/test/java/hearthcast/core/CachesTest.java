@@ -93,6 +93,38 @@ class CachesTest {
         assertThat(shard.explainTitle(300).leastCopies()).isGreaterThanOrEqualTo(2);
     }
 
+    /** Caches are ample, short of twelve catalogues, or full. */
+    @ParameterizedTest
+    @ValueSource(doubles = {100, 4, 1.2})
+    void aPreheatPutsMiddleRungsOnTwoBoxesWhileViewersWatch(double titlesPerCache) {
+        List<Track> ladder = List.of(
+                new Track(200, SEGMENT_BYTES / 2, 4_000, SEGMENTS, 1),
+                new Track(100, SEGMENT_BYTES / 4, 4_000, SEGMENTS, 2),
+                new Track(50, SEGMENT_BYTES / 8, 4_000, SEGMENTS, Track.NONE));
+        int preheated = Shelf.TITLES;
+        stage.origin(5_000_000);
+        for (int serial = 1; serial <= 6; serial++) {
+            lend(serial, MemoryCache.full(stage.catalog), (long) (titlesPerCache * TITLE_BYTES));
+        }
+        stage.runMs(20_000);
+        Home viewer = stage.viewer(50);
+        stage.catalog = Catalog.of(List.of(stage.catalog.title(0), new Title(preheated, "new", ladder, false, 0, 0)));
+
+        for (int second = 0; second < 120 && shard.explainTitle(preheated).leastCopies() < 2; second++) {
+            Ending.request(viewer, SegmentKey.of(0, 0, second / 4 % SEGMENTS));
+            shard.preheat(preheated);
+            stage.runMs(1_000);
+        }
+
+        assertThat(shard.explainTitle(preheated).leastCopies()).isGreaterThanOrEqualTo(2);
+        for (int rung = 0; rung < ladder.size(); rung++) {
+            int track = rung;
+            assertThat(segments(preheated))
+                    .as("rung %d", rung)
+                    .allMatch(segment -> copies(SegmentKey.onTrack(segment, track)) >= 2);
+        }
+    }
+
     @Test
     void fullCachesTakeOnANewTitleAndKeepTheOld() {
         stage.origin(5_000_000);

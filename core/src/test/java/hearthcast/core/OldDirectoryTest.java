@@ -120,6 +120,45 @@ class OldDirectoryTest {
     }
 
     @Test
+    void theGrantsOnARevokedBoxEndThoughNeitherHomeHasHeard() {
+        stage.lend(1, 2);
+        Puppet holder = new Puppet(stage, 50);
+        Granted granted = holder.meet(SEGMENT);
+        revoke(1);
+        stage.runMs(1_500);
+
+        assertThat(holder.bid(granted, SEGMENT).isLeased()).isFalse();
+    }
+
+    @Test
+    void aBoxThatHearsOfItsRevocationLendsNoMoreThoughItsShardHasForgottenItsGrants() {
+        stage.lend(1, 2);
+        Puppet holder = new Puppet(stage, 50);
+        Granted granted = holder.meet(SEGMENT);
+        stage.stop(SHARD_A);
+        stage.revoked = Stage.id(1);
+
+        assertThat(holder.bid(granted, SEGMENT).isLeased()).isFalse();
+    }
+
+    @Test
+    void aViewerThatHearsOfARevocationAsksThatBoxForNothingMore() {
+        stage.lend(1, 2);
+        Home viewer = stage.viewer(50);
+        Ending.request(viewer);
+        stage.runMs(4_000);
+        stage.stop(SHARD_A);
+        stage.revoked = Stage.id(1);
+        stage.unawareOfRevocations.add(1);
+        stage.transport.transfers.clear();
+
+        Ending.request(viewer, SEGMENT + 1);
+        stage.runMs(4_000);
+
+        assertThat(stage.transport.transfers).isEmpty();
+    }
+
+    @Test
     void aRevokedHomeLosesThoseFromBeforeItsShardRestartedWithinTheTimeThatRevokeWaits() {
         stage.lend(1, 2);
         Puppet revoked = new Puppet(stage, 50);
@@ -151,6 +190,19 @@ class OldDirectoryTest {
         Ending restored = Ending.request(viewer, SEGMENT + 1);
         stage.runMs(4_000);
         assertThat(restored.ends).containsExactly("PLAYED");
+    }
+
+    @Test
+    void aShardGoesOnThroughADirectoryFromBeforeItsRegion() {
+        stage.lend(1, 2);
+        Topology full = stage.topology;
+        stage.ownTopologies.putAll(Map.of(1, full, 50, full));
+        stage.topology = new Topology(List.of(), full.origins(), full.ledgerGroups(), true);
+
+        Ending ending = Ending.request(stage.viewer(50));
+        stage.runMs(4_000);
+
+        assertThat(ending.ends).containsExactly("PLAYED");
     }
 
     @Test

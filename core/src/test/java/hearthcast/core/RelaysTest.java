@@ -403,6 +403,22 @@ class RelaysTest {
     }
 
     @Test
+    void relaysThatStandByEndWhenTheirBoxesAreSuspended() {
+        stage.catalog = Catalog.of(stage.catalog.titles().stream()
+                .map(title -> title.live() ? title.withAudience(0, 150) : title)
+                .toList());
+        publish(10, 4_000);
+        assertThat(stage.transport.transfers).isNotEmpty();
+
+        stage.suspended = IntStream.rangeClosed(1, BOXES).mapToObj(Stage::id).collect(Collectors.toSet());
+        publish(8, 4_000);
+        stage.transport.transfers.clear();
+        publish(3, 4_000);
+
+        assertThat(stage.transport.transfers).isEmpty();
+    }
+
+    @Test
     void relaysCarryARungThatIsPublishedSecondsAfterTheLowest() {
         join(8);
         for (int nth = 0; nth < 16; nth++) {

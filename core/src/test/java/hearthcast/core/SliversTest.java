@@ -1,5 +1,7 @@
 package hearthcast.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.Set;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SEGMENT_BYTES;
 import static hearthcast.core.Stage.SHARD_A;
@@ -185,6 +187,28 @@ class SliversTest {
         play();
         stage.runMs(60_000);
         assertThat(counters.get(ShardCounter.NOW_OLD_HOMES)).isOne();
+    }
+
+    @Test
+    void soDoesAnOlderBoxThatMayNotLend() {
+        stage.leaveOutFrom(JoinEncoder.TEMPLATE_ID, JoinEncoder.cutsEncodingOffset());
+        stage.suspended = Set.of(Stage.id(1));
+        lend(false, 0);
+
+        assertThat(shards.getFirst().counters().get(ShardCounter.NOW_OLD_HOMES)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard keeps nothing on disk, and hears no idle viewer", withExceptions = AssertionError.class)
+    void andAnOlderViewerThatHasBeenIdleSinceItsShardsRestarted() {
+        stage.leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
+        lend(true);
+        play();
+        stage.runMs(120_000);
+        Shard restarted = stage.shard(SHARD_A);
+        stage.runMs(60_000);
+
+        assertThat(restarted.counters().get(ShardCounter.NOW_OLD_HOMES)).isOne();
     }
 
     @Test

@@ -120,6 +120,9 @@ final class Stage implements Directory {
 
     long revoked = -1;
 
+    /** The serials of the homes that have not heard of that. */
+    final Set<Integer> unawareOfRevocations = new HashSet<>();
+
     /** Those of the shards. */
     Keyring keys = KEYS;
 
@@ -519,7 +522,7 @@ final class Stage implements Directory {
 
         @Override
         public boolean isLatelyRevoked(long home) {
-            return Stage.this.isLatelyRevoked(home);
+            return Stage.this.isLatelyRevoked(home) && !unawareOfRevocations.contains(serial);
         }
 
         @Override

@@ -1,5 +1,13 @@
 package hearthcast.core;
 
+import java.util.TreeMap;
+import hearthcast.core.isp.Locality;
+import hearthcast.core.isp.Prefix;
+import hearthcast.core.isp.IspTable;
+import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.auth.Key;
+import java.util.Set;
+import java.util.Map;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SHARD_A;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,6 +112,44 @@ class TipsTest {
                         .takeWhile(datagram -> datagram.type() != PunchDecoder.TEMPLATE_ID))
                 .as("a greeting before the punch would cost a bare router its port")
                 .noneMatch(datagram -> datagram.type() == GreetDecoder.TEMPLATE_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"suspended", "revoked", "marked", "walled", "its ward is walled"})
+    void aBoxLeavesAPorterThatMayNotServeItThoughThereIsNoOther(String why) {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        long ward = stage.sent(LodgeDecoder.TEMPLATE_ID).getFirst().from();
+        switch (why) {
+            case "suspended" -> stage.suspended = Set.of(Stage.id(2));
+            case "revoked" -> stage.keys = new Keyring(Map.of(0, new Key(11, 13)), 0, Set.of(Stage.id(2)));
+            default ->
+                stage.isps = IspTable.of(new TreeMap<>(Map.of(
+                        Prefix.ofIpv4(Address.ipv4(why.startsWith("its") ? ward : PORTER), 32),
+                        new Locality("other", Locality.NO_REGION, !why.equals("marked"), !why.endsWith("walled")))));
+        }
+
+        stage.runMs(30_000);
+        stage.sent.clear();
+        stage.runMs(60_000);
+
+        assertThat(stage.sent(LodgeDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    @Test
+    void aPorterThatHasStoppedLendingPassesNoTipOn() {
+        start(Router.PORT_RESTRICTED, Router.PORT_RESTRICTED);
+        play(1);
+        stage.lost = datagram -> {
+            if (datagram.type() == TipDecoder.TEMPLATE_ID) {
+                porter.advertise(new Offer(0, Stage.UPLINK_BYTES_PER_S, 1));
+            }
+            return isOrder(datagram);
+        };
+
+        play(Shelf.RUN);
+
+        assertThat(count(ShardCounter.TIPS)).isPositive();
+        assertThat(porter.counters().get(HomeCounter.TIPS_PASSED)).isZero();
     }
 
     @Test

@@ -142,7 +142,7 @@ public final class BoxAgent implements Source {
 
     /** See {@link Porter#onTip}. */
     public boolean passOn(long box, DirectBuffer tip, int length, long from) {
-        return porter.onTip(box, tip, length, from);
+        return offerNow().slots() > 0 && porter.onTip(box, tip, length, from);
     }
 
     /** See {@link Pools#onPeerMessage}. */
@@ -213,7 +213,7 @@ public final class BoxAgent implements Source {
     }
 
     private Offer offerNow() {
-        boolean mayServe = link.directory().topology().peerUpload() && !outbox.isFull() && !outbox.standsBack();
+        boolean mayServe = link.directory().topology().peerUpload() && !link.directory().isLatelyRevoked(link.me().id()) && !outbox.isFull() && !outbox.standsBack();
         return mayServe ? offer : new Offer(0, offer.uplinkBytesPerS(), offer.cacheBytes());
     }
 

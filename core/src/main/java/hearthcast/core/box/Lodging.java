@@ -37,7 +37,9 @@ final class Lodging {
     }
 
     void onOffer(long term, AckDecoder.PorterDecoder offer) {
-        if (offer.address() != address) {
+        if (offer.address() == 0) {
+            leave();
+        } else if (offer.address() != address) {
             leave();
             porter = offer.box();
             address = offer.address();

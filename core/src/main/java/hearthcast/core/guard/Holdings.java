@@ -20,6 +20,11 @@ public final class Holdings {
         void withdraw(long account, int box, long startByUs);
     }
 
+    /** Which grants a recall is for. */
+    public interface Barred {
+        boolean test(long account, int box);
+    }
+
     /** A grant's cells: when it is over, its time to start, its box above its number, and the previous grant's place. */
     private static final int OVER = 0;
 
@@ -51,7 +56,7 @@ public final class Holdings {
     private long nextPlace = PAGE_GRANTS;
     private int swept;
     private long sweptUs;
-    private LongPredicate barred = _ -> false;
+    private Barred barred = (_, _) -> false;
     private int partsToRecall;
     private long recallUs;
 
@@ -78,9 +83,9 @@ public final class Holdings {
         newest.put(account, place << COUNT_BITS | (count > most ? trim(account, place, most, nowUs) : count));
     }
 
-    /** Withdraws every open grant of these accounts, in the ticks that follow. It takes the place of any earlier call. */
-    public void recall(LongPredicate accounts) {
-        barred = accounts;
+    /** Withdraws every such grant that is open, in the ticks that follow. It takes the place of any earlier call. */
+    public void recall(Barred grants) {
+        barred = grants;
         partsToRecall = RECALL_ROUNDS * HomeTable.PARTS + partsToRecall % HomeTable.PARTS;
         recallUs = Times.LONG_AGO;
     }
@@ -90,8 +95,7 @@ public final class Holdings {
             int part = --partsToRecall % HomeTable.PARTS;
             left -= newest.size(part)
                     + newest.homes(part)
-                            .filter(barred)
-                            .map(account -> withdrawAll(account, nowUs))
+                            .map(account -> withdrawBarred(account, nowUs))
                             .sum();
             recallUs = part == 0 ? nowUs + RECALLS_APART_US : recallUs;
         }
@@ -107,10 +111,12 @@ public final class Holdings {
     }
 
     /** Returns how many it had. */
-    private int withdrawAll(long account, long nowUs) {
+    private int withdrawBarred(long account, long nowUs) {
         int count = 0;
         for (long place = newest.get(account) >>> COUNT_BITS; isOpen(place, nowUs); place = previous(place), count++) {
-            issuer.withdraw(account, box(place), cell(place, START_BY));
+            if (barred.test(account, box(place))) {
+                issuer.withdraw(account, box(place), cell(place, START_BY));
+            }
         }
         return count;
     }

@@ -87,6 +87,7 @@ final class Census {
     }
 
     void onBeat(Member box) {
+        oldHomeUs = box.takesCuts ? oldHomeUs : box.heardUs;
         load += (box.load - load) / Math.clamp(latest.boxes, 1, LOAD_BEATS);
     }
 
@@ -140,7 +141,7 @@ final class Census {
                 left > 0 && cursor < roster.size();
                 left--) {
             Member box = roster.at(cursor++);
-            counting.known += box == null || box.left || box.isp == null || nowUs - box.heardUs > AWAITED_US ? 0 : 1;
+            counting.known += box == null || box.left || !box.mayLend() || nowUs - box.heardUs > AWAITED_US ? 0 : 1;
             if (box != null && roster.isUsable(box, nowUs)) {
                 count(box);
             }
@@ -197,7 +198,6 @@ final class Census {
         Router router = Candidates.routerOf(kind);
         counting.boxes++;
         counting.old += box.takesCuts ? 0 : 1;
-        oldHomeUs = box.takesCuts ? oldHomeUs : nowUs;
         counting.advertisedBytesPerS +=
                 Math.min(box.advertisedBytesPerS, most * Math.max(1, latest.advertisedBytesPerS));
         counting.filling += box.fillingUntilUs > nowUs ? 1 : 0;

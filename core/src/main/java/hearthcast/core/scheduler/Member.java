@@ -40,7 +40,7 @@ final class Member {
     float load;
 
     // Isp
-    /** Null if it never lends. */
+    /** Null if it may not lend. */
     @Nullable
     Isp isp;
 
@@ -56,7 +56,9 @@ final class Member {
     /** The address at which it is lodged, or 0 if the shard has to send its notices. */
     long porter;
 
-    long offeredPorter;
+    @Nullable
+    Member offeredPorter;
+
     int beatsWithoutPorter;
 
     // Reputation
@@ -109,5 +111,10 @@ final class Member {
     Member(long id, int index) {
         this.id = id;
         this.index = index;
+    }
+
+    /** Whether the operator lets it be a source, a relay or a porter: it is not marked, suspended or revoked. */
+    boolean mayLend() {
+        return isp != null;
     }
 }

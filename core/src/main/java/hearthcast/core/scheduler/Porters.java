@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import java.util.Objects;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.RateCounter;
 import hearthcast.core.reach.Tips;
@@ -79,15 +80,16 @@ final class Porters {
     static void onNewTerm(Member box, boolean knowsTips) {
         box.knowsTips = knowsTips;
         box.porter = 0;
-        box.offeredPorter = 0;
+        box.offeredPorter = null;
         box.beatsWithoutPorter = 0;
     }
 
     /** Returns whether the box is due an offer. One that never manages to lodge gets them ever more seldom. */
     static boolean onBeat(Member box, long lodgedAt) {
-        box.porter = lodgedAt == box.offeredPorter ? lodgedAt : 0;
+        Member porter = box.offeredPorter;
+        box.porter = porter != null && lodgedAt == porter.candidates.address && suits(porter, box) ? lodgedAt : 0;
         box.beatsWithoutPorter = box.porter != 0 ? 0 : box.beatsWithoutPorter + 1;
-        return box.porter == 0 && lodgedAt != Fields.STILL_LODGING && Integer.bitCount(box.beatsWithoutPorter) == 1;
+        return box.porter == 0 && lodgedAt != Fields.STILL_LODGING && (lodgedAt != 0 || Integer.bitCount(box.beatsWithoutPorter) == 1);
     }
 
     /** One of the box's own ISP, or null if it needs none or none is found. */
@@ -105,25 +107,35 @@ final class Porters {
             int mark = roster.mark(at);
             boolean isOpen = mark > Roster.NO_SCORE && Candidates.routerOf(Roster.kind(mark)) == Router.OPEN;
             Member other = isOpen && roster.isOf(at, box.isp) ? roster.at(at) : null;
-            if (other != null && other.knowsTips && !link.keyring().isRevoked(other.id)) {
+            if (other != null && suits(other, box)) {
                 return other;
             }
         }
         return null;
     }
 
-    /** Ends an ack with the offer of this porter. */
-    void offer(Member box, Member porter, AckEncoder ack) {
-        if (mac.useHomeKey(link.keyring(), porter.epoch, porter.id)) {
+    /** A porter hears from all who may exchange with its ward, and learns who they are. */
+    private static boolean suits(Member porter, Member ward) {
+        return porter.knowsTips
+                && porter.mayLend()
+                && Objects.equals(porter.isp, ward.isp)
+                && (porter.candidates.locality.crosses() || !ward.candidates.locality.crosses());
+    }
+
+    /** Ends an ack with the offer of this porter. An offer of none has the box leave the one that it has. */
+    void offer(Member box, @Nullable Member porter, AckEncoder ack) {
+        box.porter = 0;
+        box.offeredPorter = porter;
+        if (porter == null) {
+            ack.porterCount(1).next().box(0).address(0).key0(0).key1(0);
+        } else if (mac.useHomeKey(link.keyring(), porter.epoch, porter.id)) {
             Key key = mac.lodgingKey(box.id, Address.ipv4(box.candidates.address));
             if (mac.useHomeKey(link.keyring(), box.epoch, box.id)) {
                 Key wrapped = mac.wrap(key, box.term, -1, porter.id);
-                box.porter = 0;
-                box.offeredPorter = porter.candidates.address;
                 ack.porterCount(1)
                         .next()
                         .box(porter.id)
-                        .address(box.offeredPorter)
+                        .address(porter.candidates.address)
                         .key0(wrapped.k0())
                         .key1(wrapped.k1());
             }

@@ -96,7 +96,7 @@ public final class RationedStart {
 
     /** Returns the bytes that it had copied. */
     private double visit(int at) {
-        rationer.look(plan, at, bytesPerS, 0);
+        rationer.look(plan, at, bytesPerS, 0, 0);
         int missing = plan.seeded(at, plan.copies(cacheBytes) >= ShelfPlan.COPIES_FOR_MIDDLES, audience)
                 & ~rationer.present();
         Rationer.Fill fill = missing == 0 ? null : rationer.offer(plan, at, missing, List.of(), true, 0, 0);

@@ -81,10 +81,10 @@ final class Rationer {
     }
 
     /** Turns to a shelf, and has its holders give up what their claims need. Returns how many there are. */
-    int look(ShelfPlan plan, int at, double fleetBytesPerS, long nowUs) {
+    int look(ShelfPlan plan, int at, double fleetBytesPerS, int awaited, long nowUs) {
         Holders all = index.holders(plan.shelves[at]);
         index.purge(all, 0, all.slots.length);
-        copyWorth.begin(plan, at, fleetBytesPerS);
+        copyWorth.begin(plan, at, fleetBytesPerS, awaited);
         holders.clear();
         for (long entry : all.slots) {
             Member box = entry == 0 ? null : index.holder(entry);

@@ -4,6 +4,7 @@ import hearthcast.core.guard.HomeTable;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
 import hearthcast.protocol.wire.Sizes;
+import hearthcast.protocol.auth.Keyring;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -68,6 +69,7 @@ final class Roster {
     private final Map<String, Isp> isps = new LinkedHashMap<>();
     private IspTable table = IspTable.NONE;
     private Set<Long> suspended = Set.of();
+    private Keyring keyring = new Keyring(Map.of(), 0, Set.of());
     private int ispNumbers;
     private int size;
 
@@ -120,10 +122,11 @@ final class Roster {
         return table;
     }
 
-    /** Places all boxes anew if the table or the suspensions have changed, so that they hold from the next ask on. */
-    void follow(IspTable latest, Set<Long> nowSuspended, long nowUs) {
-        boolean isSame = latest.equals(table) && nowSuspended.equals(suspended);
+    /** Places all boxes anew if the table, the suspensions or the revocations have changed, so that they hold from the next ask on. */
+    void follow(IspTable latest, Set<Long> nowSuspended, Keyring keys, long nowUs) {
+        boolean isSame = latest.equals(table) && nowSuspended.equals(suspended) && keys.revokesTheSameAs(keyring);
         suspended = nowSuspended;
+        keyring = keys;
         if (!isSame) {
             table = latest;
             for (int index = 0; index < size; index++) {
@@ -136,11 +139,11 @@ final class Roster {
         }
     }
 
-    /** Call after a change of the box's address. */
+    /** Call after a change of the box's address. It alone decides whether a box {@link Member#mayLend may lend}. */
     void place(Member box) {
         box.candidates.place(table);
         Locality locality = box.candidates.locality;
-        Isp isp = locality.lends() && !suspended.contains(box.id)
+        Isp isp = locality.lends() && !suspended.contains(box.id) && !keyring.isRevoked(box.id)
                 ? isps.computeIfAbsent(locality.isp(), name -> new Isp(name, ++ispNumbers))
                 : null;
         if (!Objects.equals(isp, box.isp)) {
@@ -287,7 +290,7 @@ final class Roster {
     }
 
     boolean isUsable(Member box, long nowUs) {
-        return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST && box.isp != null;
+        return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST && box.mayLend();
     }
 
     /** A viewer says how fast its line is. None is believed to be slower than a megabit. */

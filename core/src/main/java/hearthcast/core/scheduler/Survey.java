@@ -1,5 +1,6 @@
 package hearthcast.core.scheduler;
 
+import java.util.stream.IntStream;
 import hearthcast.core.catalog.Shelf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +61,18 @@ final class Survey {
         return roster.isUsable(box, nowUs) && box.fillingUntilUs <= nowUs;
     }
 
-    /** How many usable boxes have all of these cells. */
+    /** How many usable boxes have the rarest of these cells. */
     int holdersOf(int shelf, int cells) {
         Holders holders = index.holders(shelf);
         index.purge(holders, 0, holders.slots.length);
-        return (int) Arrays.stream(holders.slots)
-                .filter(entry ->
-                        (cells & ~Holders.cells(entry)) == 0 && roster.mark(Holders.box(entry)) > Roster.NO_SCORE)
-                .count();
+        return IntStream.range(0, Integer.SIZE)
+                .filter(cell -> (cells >>> cell & 1) != 0)
+                .map(cell -> (int) Arrays.stream(holders.slots)
+                        .filter(entry -> (Holders.cells(entry) >>> cell & 1) != 0
+                                && roster.mark(Holders.box(entry)) > Roster.NO_SCORE)
+                        .count())
+                .min()
+                .orElse(0);
     }
 
     /**

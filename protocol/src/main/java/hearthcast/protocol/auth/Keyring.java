@@ -27,6 +27,10 @@ public final class Keyring {
         return revoked.contains(home);
     }
 
+    public boolean revokesTheSameAs(Keyring other) {
+        return revoked.equals(other.revoked);
+    }
+
     /** The home's credentials in the current epoch. */
     public Credentials credentials(long home) {
         Mac mac = new Mac();
