@@ -357,9 +357,13 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
 
     private void markReadyIfListed() {
         Excerpt known = current();
-        if (known != null && region < known.topology().regions().size()) {
+        if (known != null && listsRegion(known)) {
             ready.countDown();
         }
+    }
+
+    private boolean listsRegion(Excerpt excerpt) {
+        return region < excerpt.topology().regions().size();
     }
 
     private CompletableFuture<Boolean> pressFor(CompletableFuture<Boolean> wish) {
@@ -653,6 +657,10 @@ public final class HomeDirectory extends CachedDirectory<Excerpt> {
         Excerpt moved = root != null && root.version() > fetcher.standingVersion(known)
                 ? known.movedTo(Excerpt.Frame.assemble(signed, root, parts, known.frame))
                 : known;
+        if (listsRegion(known) && !listsRegion(moved)) {
+            // As after a restore from before the region was added, until the operator runs `apply`.
+            throw new IOException("its directory does not list this home's region");
+        }
         Excerpt next = moved.unfolded(offered);
         Supplier<Set<Integer>> inCache = cached;
         if (next.titles != known.titles && inCache != null && !wantsAll(next)) {

@@ -1,5 +1,6 @@
 package hearthcast.server.directory;
 
+import hearthcast.core.catalog.Region;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.title;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -71,7 +72,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A home against a stand-in scheduler, which offers whatever the test gives it. */
 class HomeDirectoryTest {
-    private final ClusterSpec spec = TestCluster.builder().build();
+    private ClusterSpec spec = TestCluster.builder().build();
     private final Server scheduler = spec.regions().getFirst().schedulers().getFirst();
     private final Metrics metrics = new Metrics();
     private volatile List<Rotation> rotations = List.of();
@@ -170,6 +171,28 @@ class HomeDirectoryTest {
                         .toList());
                 return home.catalog().titles().equals(wanted);
             });
+        }
+    }
+
+    @Test
+    void aDirectoryFromBeforeTheHomesRegionIsPassedOverUntilOneListsItAgain() throws Exception {
+        ClusterSpec both = TestCluster.builder().region("south", 1, 1, Region.UNLIMITED).build();
+        Server south = both.regions().getLast().schedulers().getFirst();
+        source.close();
+        source = Listener.plain(south.socket(south.port()));
+        cluster = NewCluster.init(temp.resolve("larger"), both);
+        spec = both;
+        offer(signed(cluster, 1, title(0, "old")));
+        try (HomeDirectory home = HomeDirectory.start(JoinFile.read(cluster.joinFile()), 1, temp.resolve("box"))) {
+            spec = new ClusterSpec(
+                    both.capBytesPerS(), both.regions().subList(0, 1), both.origins(), both.ledgers(), both.controls());
+            offer(signed(cluster, 2, title(0, "old"), title(1, "new")));
+            assertThat(home.findTitle("new")).isNull();
+            assertThat(home.topology().regions()).hasSize(2);
+
+            spec = both;
+            offer(signed(cluster, 3, title(0, "old"), title(1, "new")));
+            eventually("it follows again", () -> home.findTitle("new") != null);
         }
     }
 
