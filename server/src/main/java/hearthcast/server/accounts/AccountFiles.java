@@ -1,5 +1,11 @@
 package hearthcast.server.accounts;
 
+import hearthcast.common.io.Sha256;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.HexFormat;
+import java.util.ArrayList;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
@@ -19,11 +25,16 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The cluster folder's {@code accounts/}: the {@link TokenKey}, and for each run of {@code hearthcast tokens} a list of its new devices,
- * which is never changed. No server stores a subscriber's name.
+ * which is never changed. It is the only record of whom to pay, so its name has a checksum of its rows. No server stores a subscriber's name.
  */
 public record AccountFiles(Path folder) {
     private static final List<String> COLUMNS = List.of("box", "device", "account");
     private static final Pattern ID = Pattern.compile("\\d{1,18}");
+    private static final int CHECKSUM_BYTES = 8;
+
+    /** An id in the list, and the checksum, which 0.7.0 did not write. */
+    private static final Pattern LIST_NAME = Pattern.compile("\\d+(?:-(\\p{XDigit}+))?\\.csv");
+
     private static final long UNLISTED = -1;
 
     /** The operator's name for a device, and the account that it earns for. Another account makes it another device. */
@@ -61,28 +72,60 @@ public record AccountFiles(Path folder) {
             return;
         }
         try (Stream<Path> files = Files.list(folder)) {
-            files.filter(file -> String.valueOf(file.getFileName()).matches("\\d+\\.csv"))
-                    .sorted()
-                    .forEachOrdered(file -> CsvFile.read(file, COLUMNS, row -> {
-                        List<String> values = row.values();
-                        if (!ID.matcher(values.getFirst()).matches()) {
-                            throw new BadInput(row.where() + "the file has been changed; copy it from a backup");
-                        }
-                        action.accept(new Device(values.get(1), values.get(2)), Long.parseLong(values.getFirst()));
-                    }));
+            for (Path file : files.sorted().toList()) {
+                Matcher name = LIST_NAME.matcher(String.valueOf(file.getFileName()));
+                if (name.matches()) {
+                    read(file, name.group(1), action);
+                }
+            }
         }
+    }
+
+    /** Nothing of a damaged list is passed on. */
+    private static void read(Path file, @Nullable String checksum, ObjLongConsumer<Device> action) throws IOException {
+        BadInput damaged = new BadInput(file + " has been cut short or changed; copy it from a backup");
+        if (checksum == null && !endsWithLine(file)) {
+            throw damaged;
+        }
+        List<List<String>> rows = new ArrayList<>();
+        try {
+            CsvFile.read(file, COLUMNS, row -> rows.add(row.values()));
+        } catch (BadInput unreadable) {
+            throw new BadInput(unreadable.getMessage() + "; copy it from a backup", unreadable);
+        }
+        if (rows.isEmpty()
+                || !rows.stream().allMatch(row -> ID.matcher(row.getFirst()).matches())
+                || (checksum != null && !checksum.equals(checksum(text(rows))))) {
+            throw damaged;
+        }
+        rows.forEach(row -> action.accept(new Device(row.get(1), row.get(2)), Long.parseLong(row.getFirst())));
+    }
+
+    private static boolean endsWithLine(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        return bytes.length > 0 && bytes[bytes.length - 1] == '\n';
     }
 
     Path keyFile() {
         return folder.resolve("tokens.key");
     }
 
-    /** At least one. The list is named after an id in it, which no other list has. */
+    /** At least one. */
     void add(Map<Device, Long> boxes) throws IOException {
-        StringBuilder text = new StringBuilder(CsvLine.of(COLUMNS));
-        boxes.forEach((device, box) -> text.append(CsvLine.of(List.of(box, device.name, device.account))));
-        DurableFiles.write(
-                folder.resolve(boxes.values().iterator().next() + ".csv"),
-                text.toString().getBytes(StandardCharsets.UTF_8));
+        List<List<String>> rows = new ArrayList<>();
+        boxes.forEach((device, box) -> rows.add(List.of(box.toString(), device.name, device.account)));
+        byte[] text = text(rows);
+        DurableFiles.write(folder.resolve(rows.getFirst().getFirst() + "-" + checksum(text) + ".csv"), text);
+    }
+
+    private static byte[] text(List<List<String>> rows) {
+        return Stream.concat(Stream.of(COLUMNS), rows.stream())
+                .map(CsvLine::of)
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static String checksum(byte[] text) {
+        return HexFormat.of().formatHex(Sha256.of(text), 0, CHECKSUM_BYTES);
     }
 }
