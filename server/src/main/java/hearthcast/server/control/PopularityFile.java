@@ -18,7 +18,7 @@ public final class PopularityFile {
     /** The requests for each title. Rows for the same title add up. */
     public static Map<String, Double> read(Path file) {
         Map<String, Double> requests = new LinkedHashMap<>();
-        CsvFile.read(file, List.of("title", "requests"), row -> {
+        var _ = CsvFile.readSheet(file, List.of("title", "requests"), 2, row -> {
             String count = row.values().getLast();
             if (!COUNT.matcher(count).matches()) {
                 throw new BadInput(row.where() + "requests must be a number such as 1200, not '" + count + "'");

@@ -72,8 +72,8 @@ public final class CsvFile {
     }
 
     /**
-     * The same, but it also takes semicolons or tabs, a title above the header, and rows that end early. It is not for numbers:
-     * between semicolons, 1.200 may mean either of two. Returns the header, in lower case.
+     * The same, but it also takes semicolons or tabs, a title above the header, and rows that end early. A caller must refuse
+     * a number such as 1.200, which may mean either of two. Returns the header, in lower case.
      *
      * @param required how many of the columns must be there. Any later one that is not counts as empty.
      */

@@ -24,6 +24,15 @@ public final class CsvLine {
         return line.toString();
     }
 
+    /** With the apostrophe that keeps a spreadsheet from running it, if it needs one. */
+    public static String escaped(String text) {
+        return isSafe(text) ? text : "'" + text;
+    }
+
+    public static String unescaped(String text) {
+        return text.startsWith("'") && !isSafe(text.substring(1)) ? text.substring(1) : text;
+    }
+
     /** Whether the text stays text in whatever opens the file. */
     public static boolean isSafe(String text) {
         return !UNSAFE.matcher(text).find();

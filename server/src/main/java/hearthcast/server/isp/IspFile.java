@@ -1,5 +1,6 @@
 package hearthcast.server.isp;
 
+import java.text.Normalizer;
 import hearthcast.BadInput;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
@@ -51,7 +52,7 @@ public final class IspFile {
     public static List<String> values(Prefix prefix, Locality locality) {
         return List.of(
                 PrefixText.format(prefix),
-                locality.isp(),
+                CsvLine.escaped(locality.isp()),
                 locality.lends() ? "yes" : "no",
                 locality.crosses() ? "yes" : "no");
     }
@@ -71,11 +72,12 @@ public final class IspFile {
         }
     }
 
-    /** Names that differ only in case are one ISP's. */
-    private String isp(String name) {
-        if (name.isEmpty() || name.length() > LONGEST_NAME || !CsvLine.isSafe(name)) {
+    /** Names that differ only in case, or in how their accents are encoded, are one ISP's. */
+    private String isp(String written) {
+        String name = Normalizer.normalize(CsvLine.unescaped(written), Normalizer.Form.NFC);
+        if (name.isEmpty() || name.length() > LONGEST_NAME || name.chars().anyMatch(Character::isISOControl)) {
             throw new BadInput("the ISP needs a name of one line, with at most " + LONGEST_NAME
-                    + " characters, that does not begin with =, +, - or @");
+                    + " characters");
         }
         return spellings.computeIfAbsent(name.toLowerCase(Locale.ROOT), _ -> name);
     }

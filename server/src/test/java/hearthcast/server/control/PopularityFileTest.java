@@ -22,12 +22,19 @@ class PopularityFileTest {
     }
 
     @Test
+    void soIsOneWithSemicolonsOrTabsBelowATitle() throws IOException {
+        assertThat(read("sep=;\ntitle;requests\ntv;1200\n")).isEqualTo(Map.of("tv", 1_200.0));
+        assertThat(read("Last week\n\ntitle\trequests\ntv\t1200\n")).isEqualTo(Map.of("tv", 1_200.0));
+    }
+
+    @Test
     void whatCouldBeMisreadIsRefusedByRow() {
         assertThatThrownBy(() -> read("title,requests\nfilm,1.200\n"))
                 .isInstanceOf(BadInput.class)
                 .hasMessageContaining("row 2: requests must be a number");
         assertThatThrownBy(() -> read("title,requests\nfilm,1,200\n")).hasMessageContaining("row 2: it has 3 fields");
-        assertThatThrownBy(() -> read("title;requests\n")).hasMessageContaining("row 1: the header");
+        assertThatThrownBy(() -> read("title;requests\nfilm;1,200\n")).hasMessageContaining("row 2: requests must be");
+        assertThatThrownBy(() -> read("title,views\n")).hasMessageContaining("row 1: the header");
     }
 
     private Map<String, Double> read(String text) throws IOException {

@@ -41,6 +41,20 @@ class IspFileTest {
         assertThat(write(read(text))).isEqualTo(TABLE);
     }
 
+    @Test
+    void accentsInEitherFormMakeOneIsp() throws IOException {
+        assertThat(write(read(TABLE.replaceFirst("Télé", "Te\u0301le\u0301")))).isEqualTo(TABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"@Valley", "+Link", "- Rivernet", "=1+1"})
+    void aNameLikeAFormulaLoadsAndIsExportedAsText(String name) throws IOException {
+        String exported = write(read(TABLE.replace("Blue", name)));
+
+        assertThat(exported).isEqualTo(TABLE.replace("Blue", "'" + name));
+        assertThat(read(exported).locality(2).isp()).isEqualTo(name);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             10.2.0.1/16,Blue | bits set beyond the first 16
@@ -50,7 +64,6 @@ class IspFileTest {
             10.256.0.0/16,Blue | is not a prefix
             ::ffff:10.2.0.0/112,Blue | write it as IPv4
             10.2.0.0/16 | needs a name
-            10.2.0.0/16,=1+1 | needs a name
             10.2.0.0/16,Blue,perhaps | must be yes, no or empty
             10.2.0.0/16,Blue,,,no | 5 fields
             10.1.0.0/16,Blue | row 3 says something else
