@@ -1,7 +1,5 @@
 package hearthcast.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.Set;
 import static hearthcast.core.Stage.SEGMENT;
 import static hearthcast.core.Stage.SEGMENT_BYTES;
 import static hearthcast.core.Stage.SHARD_A;
@@ -27,9 +25,11 @@ import hearthcast.protocol.message.StockDecoder;
 import hearthcast.protocol.wire.ServerLink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A film of 4 Mbps, on boxes that send 1.6 Mbps and hold a sliver each. */
 class SliversTest {
@@ -199,7 +199,9 @@ class SliversTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a shard keeps nothing on disk, and hears no idle viewer", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a shard keeps nothing on disk, and hears no idle viewer",
+            withExceptions = AssertionError.class)
     void andAnOlderViewerThatHasBeenIdleSinceItsShardsRestarted() {
         stage.leaveOutFrom(AskEncoder.TEMPLATE_ID, AskEncoder.outsidersEncodingOffset());
         lend(true);

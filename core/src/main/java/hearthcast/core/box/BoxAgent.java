@@ -213,7 +213,10 @@ public final class BoxAgent implements Source {
     }
 
     private Offer offerNow() {
-        boolean mayServe = link.directory().topology().peerUpload() && !link.directory().isLatelyRevoked(link.me().id()) && !outbox.isFull() && !outbox.standsBack();
+        boolean mayServe = link.directory().topology().peerUpload()
+                && !link.directory().isLatelyRevoked(link.me().id())
+                && !outbox.isFull()
+                && !outbox.standsBack();
         return mayServe ? offer : new Offer(0, offer.uplinkBytesPerS(), offer.cacheBytes());
     }
 

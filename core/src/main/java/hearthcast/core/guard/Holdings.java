@@ -2,7 +2,6 @@ package hearthcast.core.guard;
 
 import hearthcast.protocol.Times;
 import hearthcast.protocol.wire.Sizes;
-import java.util.function.LongPredicate;
 
 /**
  * The grants that each home has from one shard. Any grant can hold a slot, and the shard hears of no lease, so the only

@@ -1,6 +1,5 @@
 package hearthcast.core.scheduler;
 
-import java.util.Objects;
 import hearthcast.core.catalog.Reel;
 import hearthcast.core.guard.RateCounter;
 import hearthcast.core.reach.Tips;
@@ -17,6 +16,7 @@ import hearthcast.protocol.wire.Fields;
 import hearthcast.protocol.wire.Inbound;
 import hearthcast.protocol.wire.ServerLink;
 import hearthcast.protocol.wire.Sizes;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,9 @@ final class Porters {
         Member porter = box.offeredPorter;
         box.porter = porter != null && lodgedAt == porter.candidates.address && suits(porter, box) ? lodgedAt : 0;
         box.beatsWithoutPorter = box.porter != 0 ? 0 : box.beatsWithoutPorter + 1;
-        return box.porter == 0 && lodgedAt != Fields.STILL_LODGING && (lodgedAt != 0 || Integer.bitCount(box.beatsWithoutPorter) == 1);
+        return box.porter == 0
+                && lodgedAt != Fields.STILL_LODGING
+                && (lodgedAt != 0 || Integer.bitCount(box.beatsWithoutPorter) == 1);
     }
 
     /** One of the box's own ISP, or null if it needs none or none is found. */

@@ -3,8 +3,8 @@ package hearthcast.core.scheduler;
 import hearthcast.core.guard.HomeTable;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
-import hearthcast.protocol.wire.Sizes;
 import hearthcast.protocol.auth.Keyring;
+import hearthcast.protocol.wire.Sizes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -290,7 +290,7 @@ final class Roster {
     }
 
     boolean isUsable(Member box, long nowUs) {
-        return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST && box.mayLend();
+        return isPresent(box, nowUs) && !box.doubted && box.trust >= LEAST_TRUST && box.isp != null;
     }
 
     /** A viewer says how fast its line is. None is believed to be slower than a megabit. */

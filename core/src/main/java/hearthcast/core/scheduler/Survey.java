@@ -1,8 +1,8 @@
 package hearthcast.core.scheduler;
 
-import java.util.stream.IntStream;
 import hearthcast.core.catalog.Shelf;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one look at a shelf's holders shows. It is reused for each shelf in turn. */

@@ -1,6 +1,5 @@
 package hearthcast.origin.host;
 
-import hearthcast.BadInput;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.directory.Listing;
 import hearthcast.core.catalog.Title;
@@ -9,8 +8,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +24,7 @@ final class LinkRepair implements Chores.Round {
     private final Supplier<Listing> listing;
     private final OtherOrigins peers;
 
-    /** Each peer's {@link OriginWatch.Standing#relinked} when this origin was last level with it. */
-    private final Map<Server, Long> levelAt = new HashMap<>();
-
-    /** Titles whose links have come from one origin, which may have had old ones. */
-    private final Set<Integer> suspected = ConcurrentHashMap.newKeySet();
+    private final LinkLevels levels = new LinkLevels();
 
     /** The last directory that knew of no newer links than this origin has. */
     private long metVersion;
@@ -54,30 +47,14 @@ final class LinkRepair implements Chores.Round {
     }
 
     void suspect(int title) {
-        suspected.add(title);
+        levels.suspect(title);
     }
 
     @Override
     public Duration run() {
-        List<Integer> copied = List.copyOf(suspected);
-        copied.forEach(suspected::remove);
-        Map<Server, OriginWatch.Standing> standings = peers.standings();
-        if (!copied.isEmpty()) {
-            levelAt.keySet().retainAll(standings.keySet());
-        }
-        String failure =
-                problem != null && standings.isEmpty() && !inPlace().isEmpty() ? "no other origin is in reach" : null;
-        for (Map.Entry<Server, OriginWatch.Standing> peer : standings.entrySet()) {
-            Long relinked = peer.getValue().relinked();
-            try {
-                for (int title : relinked.equals(levelAt.remove(peer.getKey())) ? copied : inPlace()) {
-                    compare(peer.getKey(), title);
-                }
-                levelAt.put(peer.getKey(), relinked);
-            } catch (IOException | BadInput e) {
-                failure = e.getMessage();
-            }
-        }
+        Map<Server, Long> relinked = new HashMap<>();
+        peers.standings().forEach((peer, standing) -> relinked.put(peer, standing.relinked()));
+        String failure = levels.round(relinked, this::inPlace, this::compare);
         problem = failure != null ? failure : behindCatalogue();
         return LOOK_EVERY;
     }

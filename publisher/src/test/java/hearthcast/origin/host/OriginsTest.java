@@ -524,6 +524,7 @@ class OriginsTest {
             publisher.links().link(id, token(base, "new"), links);
             cluster.start(1);
             eventually("the links are repaired", () -> cluster.status(1).sum("origin_segments_repaired") >= 70);
+            cluster.awaitHealthy(1);
             cluster.stop(0);
             for (long key = first + 60; key < first + 66; key++) {
                 assertThat(cluster.play(key)).isEqualTo(content(key));

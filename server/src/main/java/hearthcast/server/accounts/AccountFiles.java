@@ -1,27 +1,27 @@
 package hearthcast.server.accounts;
 
-import hearthcast.common.io.Sha256;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.regex.Matcher;
-import java.util.HexFormat;
-import java.util.ArrayList;
 import hearthcast.BadInput;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.common.io.DurableFiles;
+import hearthcast.common.io.Sha256;
 import hearthcast.server.csv.CsvFile;
 import hearthcast.server.csv.CsvLine;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster folder's {@code accounts/}: the {@link TokenKey}, and for each run of {@code hearthcast tokens} a list of its new devices,

@@ -1,6 +1,5 @@
 package hearthcast.server.isp;
 
-import java.text.Normalizer;
 import hearthcast.BadInput;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
@@ -8,6 +7,7 @@ import hearthcast.core.isp.Prefix;
 import hearthcast.server.csv.CsvFile;
 import hearthcast.server.csv.CsvLine;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,8 +76,7 @@ public final class IspFile {
     private String isp(String written) {
         String name = Normalizer.normalize(CsvLine.unescaped(written), Normalizer.Form.NFC);
         if (name.isEmpty() || name.length() > LONGEST_NAME || name.chars().anyMatch(Character::isISOControl)) {
-            throw new BadInput("the ISP needs a name of one line, with at most " + LONGEST_NAME
-                    + " characters");
+            throw new BadInput("the ISP needs a name of one line, with at most " + LONGEST_NAME + " characters");
         }
         return spellings.computeIfAbsent(name.toLowerCase(Locale.ROOT), _ -> name);
     }

@@ -70,7 +70,8 @@ class AccountFilesTest {
     }
 
     private void assertWhole() throws IOException {
-        assertThat(Stream.of(7L, 8L).map(new AccountFiles(folder).byBox()::apply)).containsExactly("Ash, \"B\"", "19785");
+        assertThat(Stream.of(7L, 8L).map(new AccountFiles(folder).byBox()::apply))
+                .containsExactly("Ash, \"B\"", "19785");
     }
 
     private void assertRefused(Path list) {

@@ -1,6 +1,5 @@
 package hearthcast.server.directory;
 
-import hearthcast.core.catalog.Region;
 import static hearthcast.server.control.TestCluster.eventually;
 import static hearthcast.server.control.TestCluster.title;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -33,6 +32,7 @@ import hearthcast.client.viewing.ViewSample;
 import hearthcast.client.viewing.ViewTally;
 import hearthcast.common.io.DurableFiles;
 import hearthcast.common.io.Json;
+import hearthcast.core.catalog.Region;
 import hearthcast.core.catalog.Title;
 import hearthcast.core.catalog.Topology;
 import hearthcast.daemon.admin.Access;
@@ -176,7 +176,8 @@ class HomeDirectoryTest {
 
     @Test
     void aDirectoryFromBeforeTheHomesRegionIsPassedOverUntilOneListsItAgain() throws Exception {
-        ClusterSpec both = TestCluster.builder().region("south", 1, 1, Region.UNLIMITED).build();
+        ClusterSpec both =
+                TestCluster.builder().region("south", 1, 1, Region.UNLIMITED).build();
         Server south = both.regions().getLast().schedulers().getFirst();
         source.close();
         source = Listener.plain(south.socket(south.port()));
