@@ -130,8 +130,8 @@ public final class PublishCommand extends OperatorCommand {
     int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
         checkOptions();
         tellOfNames(manifests.stream());
-        name = name == null ? null : TitleNames.among(control::knows, name);
         try (ClusterDestination destination = new ClusterDestination(cluster, control)) {
+            name = name == null ? null : TitleNames.among(control::knows, name);
             if (name != null && (live || standby)) {
                 destination.expect(expect);
                 follow(cluster, control, destination, name);

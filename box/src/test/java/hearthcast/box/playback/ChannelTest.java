@@ -4,6 +4,7 @@ import static hearthcast.box.playback.ScriptedEncoder.SEGMENT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import hearthcast.BadInput;
 import hearthcast.client.index.TitleIndex;
@@ -314,6 +315,36 @@ class ChannelTest extends ChannelStage {
         pass(STEP_MS);
 
         assertThat(states.values()).containsOnly(State.WITHDRAWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andOneThatIsStillStarting(boolean standby) throws Exception {
+        encoder.segment(0, HIGH, LOW);
+        start(encoder, "top.m3u8", standby);
+        cluster.guard = _ -> cluster.removed.add("tv");
+        for (int step = 0; step < 100; step++) {
+            var _ = catchThrowableOfType(IOException.class, () -> pass(STEP_MS));
+        }
+
+        assertThat(states.values()).containsOnly(State.WITHDRAWN);
+        assertThat(cluster.titles).isEmpty();
+    }
+
+    @Test
+    void andAStandbyThatWaitsBesideARecording() throws Exception {
+        start(encoder, "top.m3u8", false);
+        encode(0, HIGH, LOW);
+        encoder.end(HIGH, LOW);
+        pass(10_000);
+        LiveChannel waiting = start(encoder, "top.m3u8", true);
+        pass(10_000);
+
+        cluster.titles.clear();
+        cluster.removed.add("tv");
+        pass(STEP_MS);
+
+        assertThat(states).containsEntry(waiting, State.WITHDRAWN);
     }
 
     @ParameterizedTest

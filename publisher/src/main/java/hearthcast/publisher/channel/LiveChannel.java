@@ -321,7 +321,7 @@ public final class LiveChannel {
         } catch (Superseded _) {
             giveWay(title, nowMs);
         } catch (BadInput | UncheckedIOException e) {
-            if (destination.catalogue().isRemoved(name)) {
+            if (e instanceof BadInput && state == State.STARTING && isRemovedNow()) {
                 state = State.WITHDRAWN;
                 return;
             }
@@ -330,6 +330,18 @@ public final class LiveChannel {
             }
             throw e;
         }
+    }
+
+    /** That would be why a start is refused. It is no failure, for which a supervisor would start it again. */
+    private boolean isRemovedNow() {
+        try {
+            if (stream.hasEdition()) {
+                var _ = destination.catalogue().currentNow(name);
+            }
+        } catch (IOException | BadInput _) {
+            // Control's last word has to do.
+        }
+        return destination.catalogue().isRemoved(name);
     }
 
     private void publish(long nowMs) throws IOException {

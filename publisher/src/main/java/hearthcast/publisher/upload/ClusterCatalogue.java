@@ -15,6 +15,7 @@ import hearthcast.core.catalog.SegmentKey;
 import hearthcast.core.catalog.Title;
 import hearthcast.server.control.ControlClient;
 import hearthcast.server.control.Predecessor;
+import hearthcast.server.control.Removals;
 import hearthcast.server.scheduler.ParityGate;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -42,6 +43,11 @@ final class ClusterCatalogue implements EditionCatalogue {
     private static final int MOST_DRAWS = 32;
 
     private final AtomicLong listedVersion = new AtomicLong();
+
+    private final long beganNs = System.nanoTime();
+
+    /** The same as one of control's stamps, once control has answered. */
+    private final AtomicLong since = new AtomicLong(-1);
 
     private final SecureRandom random = new SecureRandom();
 
@@ -104,6 +110,9 @@ final class ClusterCatalogue implements EditionCatalogue {
     }
 
     private int draw(String name, String fingerprint, boolean inPlace) throws IOException {
+        if (isRemoved(name)) {
+            throw new BadInput(Removals.refusal(name));
+        }
         Nonce nonce = Nonce.draw(random);
         int id = control.begin(name, fingerprint, inPlace, nonce);
         nonces.put(id, nonce);
@@ -203,6 +212,19 @@ final class ClusterCatalogue implements EditionCatalogue {
     }
 
     @Override
+    public boolean isRemoved(String name) {
+        Listing last = control.lastListing();
+        return last != null && since.get() >= 0 && Removals.isRemoved(last, name, since.get());
+    }
+
+    private long since() throws IOException {
+        if (since.get() < 0) {
+            listingNow();
+        }
+        return since.get();
+    }
+
+    @Override
     public int beginTakeover(String name) throws IOException {
         return drawLive(name, () -> Publication.TAKEOVER + UUID.randomUUID());
     }
@@ -238,7 +260,7 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     @Override
     public void list(Title title) throws IOException {
-        listedVersion.accumulateAndGet(control.commit(asListed(title)), Math::max);
+        listedVersion.accumulateAndGet(control.commit(asListed(title), null, since()), Math::max);
     }
 
     @Override
@@ -254,7 +276,7 @@ final class ClusterCatalogue implements EditionCatalogue {
             return;
         }
         try {
-            listedVersion.accumulateAndGet(control.commit(asListed(title), after), Math::max);
+            listedVersion.accumulateAndGet(control.commit(asListed(title), after, since()), Math::max);
         } catch (BadInput refusal) {
             if (String.valueOf(refusal.getMessage()).endsWith(Predecessor.CHANGED)) {
                 throw new Superseded();
@@ -288,6 +310,9 @@ final class ClusterCatalogue implements EditionCatalogue {
 
     Listing listingNow() throws IOException {
         Listing now = control.listing();
+        if (since.get() < 0) {
+            since.compareAndSet(-1, control.stampAt(beganNs, now));
+        }
         origins.follow(now);
         return now;
     }

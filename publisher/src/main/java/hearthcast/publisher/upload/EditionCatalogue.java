@@ -76,7 +76,7 @@ public interface EditionCatalogue {
     /** Keeps the title's present links from being lost unnoticed, though too few origins have them. */
     default void requireLinks(int title) throws IOException {}
 
-    /** Lists the title, in place of any other of its name. */
+    /** Lists the title, in place of any other of its name. Refused once that {@link #isRemoved}. */
     void list(Title title) throws IOException;
 
     /** The same in place of one edition, or of {@link Predecessor#NONE}. Throws {@link Superseded} if that has changed. */

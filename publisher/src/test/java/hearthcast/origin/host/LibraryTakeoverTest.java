@@ -65,6 +65,25 @@ class LibraryTakeoverTest {
     }
 
     @Test
+    void aPublisherThatFirstLooksAfterAnUnpublishExitsAndALaterOneGoesOnAir() throws Exception {
+        Files.createDirectory(folder.resolve("tv"));
+        append("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");
+        encode(0, 4);
+        try (TwoOrigins cluster = new TwoOrigins(folder);
+                ClusterDestination first = new ClusterDestination(cluster.dir, cluster.control);
+                ClusterDestination slow = new ClusterDestination(cluster.dir, cluster.control)) {
+            assertThat(publisher(first).poll(nowMs)).isEqualTo(LiveChannel.State.PUBLISHING);
+            cluster.control.awaitPlayers(cluster.control.unpublish("tv"));
+
+            assertThat(publisher(slow).poll(nowMs)).isEqualTo(LiveChannel.State.WITHDRAWN);
+            assertThat(cluster.control.listing().titles()).isEmpty();
+            try (ClusterDestination later = new ClusterDestination(cluster.dir, cluster.control)) {
+                assertThat(publisher(later).poll(nowMs)).isEqualTo(LiveChannel.State.PUBLISHING);
+            }
+        }
+    }
+
+    @Test
     void onlyWhatTheApplicationIsGivenCountsAsPlayed() throws Exception {
         Files.createDirectory(folder.resolve("tv"));
         append("#EXTM3U\n#EXT-X-TARGETDURATION:2\n");

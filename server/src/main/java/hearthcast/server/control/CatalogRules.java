@@ -34,7 +34,11 @@ final class CatalogRules {
 
     private final ServerSettings settings;
 
-    CatalogRules(CatalogEditor catalog, ServerSettings settings, long stamp) {
+    /** False while a replica of 0.7.0 may apply the same entry. */
+    private final boolean heedsRemovals;
+
+    CatalogRules(CatalogEditor catalog, ServerSettings settings, long stamp, int format) {
+        this.heedsRemovals = format > ControlEntry.STAMPED_FORMAT;
         this.catalog = catalog;
         this.settings = settings;
         this.stamp = stamp;
@@ -52,7 +56,7 @@ final class CatalogRules {
             case Command.Begin begin ->
                 first = begin(new Publication(begin.name(), begin.fingerprint(), begin.inPlace(), nowMs)
                         .withNonce(begin.nonce()));
-            case Command.Publish(Title title, var _) -> publish(title, nowMs);
+            case Command.Publish(Title title, var _, var _) -> publish(title, nowMs);
             case Command.StandBy(int edition) -> countStandbys(edition, 1, nowMs);
             case Command.StandDown(int edition) -> countStandbys(edition, -1, nowMs);
             case Command.End(int edition) -> end(edition);
@@ -68,10 +72,10 @@ final class CatalogRules {
             case Command.Load(List<Title> titles) -> commit(titles, SegmentKey.MAX_TITLES);
             case Command.Unpublish(String name) -> {
                 catalog.unpublish(catalog.published(name));
-                bury(name, false);
+                bury(name, false, nowMs);
             }
-            case Command.Gone(String name, boolean isPurge) -> gone(name, isPurge);
-            case Command.Purge(String name) -> purge(name);
+            case Command.Gone(String name, boolean isPurge) -> gone(name, isPurge, nowMs);
+            case Command.Purge(String name) -> purge(name, nowMs);
             case Command.SetPopularity(Map<String, Double> shares) -> setPopularity(shares);
             case Command.SetFallbacks(Map<String, String> urls) -> setFallbacks(urls);
         }
@@ -228,6 +232,10 @@ final class CatalogRules {
                         && (publication == null || publication.standbys() <= expected.mostStandbys()));
     }
 
+    boolean isRemoved(String name, long since) {
+        return heedsRemovals && Removals.isRemoved(catalog::mark, name, since);
+    }
+
     /** Whether this id is that of a takeover's draft, which may only carry on a channel that is published. */
     boolean isStrandedTakeover(int id) {
         Publication draft = catalog.page(id).drafts().get(id);
@@ -303,7 +311,7 @@ final class CatalogRules {
         catalog.flush();
     }
 
-    private void purge(String name) {
+    private void purge(String name, long nowMs) {
         Set<Integer> editions = catalog.withdrawnOf(name);
         editions.addAll(catalog.draftsOf(name).keySet());
         if (editions.isEmpty() || catalog.named().containsKey(name)) {
@@ -312,20 +320,22 @@ final class CatalogRules {
             editions.add(current.id());
         }
         editions.forEach(this::erase);
-        bury(name, true);
+        bury(name, true, nowMs);
     }
 
     /** A publish may have come since the command that found nothing, and the tombstone would cover that at the next merge. */
-    private void gone(String name, boolean isPurge) {
+    private void gone(String name, boolean isPurge, long nowMs) {
         if (stamp != 0) {
-            bury(name, isPurge);
+            bury(name, isPurge, nowMs);
             new CatalogMerge(catalog, settings).settle(Set.of(name));
         }
     }
 
-    private void bury(String name, boolean isPurge) {
+    private void bury(String name, boolean isPurge, long nowMs) {
         if (stamp != 0) {
-            catalog.setMark((isPurge ? NameMark.PURGED : NameMark.UNPUBLISHED).of(name), new Mark(stamp));
+            catalog.setMark(
+                    (isPurge ? NameMark.PURGED : NameMark.UNPUBLISHED).of(name),
+                    heedsRemovals ? Removals.dated(stamp, nowMs) : new Mark(stamp));
         }
     }
 

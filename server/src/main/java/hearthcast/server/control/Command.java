@@ -140,13 +140,24 @@ sealed interface Command {
         }
     }
 
-    /** Lists a title. The edition that it replaces stays playable by its id. */
+    /**
+     * Lists a title. The edition that it replaces stays playable by its id.
+     *
+     * @param since when its publisher began: see {@link Removals}
+     */
     record Publish(
             Title title,
 
             @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            Optional<Predecessor> after)
+            Optional<Predecessor> after,
+
+            @JsonInclude(JsonInclude.Include.NON_ABSENT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Optional<Long> since)
             implements OfCatalog {
+        Publish(Title title, Optional<Predecessor> after) {
+            this(title, after, Optional.empty());
+        }
+
         Publish(Title title) {
             this(title, Optional.empty());
         }

@@ -11,6 +11,7 @@ import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.DirectoryFetcher;
 import hearthcast.client.directory.Listing;
+import hearthcast.client.directory.Mark;
 import hearthcast.client.directory.ServerSettings;
 import hearthcast.common.io.Json;
 import hearthcast.common.io.Sha256;
@@ -150,6 +151,23 @@ public final class ControlClient implements AutoCloseable {
     /** The same, unless the name's edition is no longer as its publisher knew it. */
     public long commit(Title title, Predecessor after) throws IOException {
         return change(new Command.Publish(title, Optional.of(after)));
+    }
+
+    /** The same with or without a predecessor, and unless the name has been removed since this {@linkplain #stampAt stamp}. */
+    public long commit(Title title, @Nullable Predecessor after, long since) throws IOException {
+        return change(new Command.Publish(title, Optional.ofNullable(after), Optional.of(since)));
+    }
+
+    /** The stamp that parts the {@link Removals} before this {@link System#nanoTime} from later ones. The listing is from after it. */
+    public long stampAt(long thenNs, Listing listing) throws IOException {
+        List<Mark> tombstones = Removals.in(listing);
+        long era = Eras.of(listing.settings());
+        if (tombstones.stream().noneMatch(Removals::isDated)) {
+            return Removals.stampBefore(tombstones, era, 0, 0);
+        }
+        long nowMs = atLeader(control -> client.get(control, ControlServer.CALENDAR, Long.class));
+        long agoMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - thenNs);
+        return Removals.stampBefore(tombstones, era, nowMs - agoMs, nowMs);
     }
 
     /** Counts a publisher that may take this live edition over from now on. */

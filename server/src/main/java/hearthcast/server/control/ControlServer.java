@@ -47,6 +47,7 @@ import tools.jackson.databind.JsonNode;
 public final class ControlServer implements AutoCloseable {
     static final String COMMAND = "/control/command";
     static final String VERSION = "/control/version";
+    static final String CALENDAR = "/control/calendar";
     static final String RESUME = "/control/resume";
     static final String DOUBTED = "/control/doubted";
     static final String BACKUP = "/control/backup";
@@ -200,6 +201,7 @@ public final class ControlServer implements AutoCloseable {
                 .add(new ShareDesk(cluster, log, () -> isInForce() ? state.view() : null, watch::heldBack))
                 .serve(admin);
         admin.route("GET", VERSION, Access.SERVER, 0, _ -> version());
+        admin.route("GET", CALENDAR, Access.SERVER, 0, _ -> AdminReply.json(System.currentTimeMillis()));
         admin.route("GET", ALL_HEARD, Access.SERVER, 0, _ -> allHeard());
         admin.route("GET", DOUBTED, Access.ADMIN, 0, this::doubted);
         admin.route("GET", BACKUP, Access.ADMIN, 0, _ -> backup());
@@ -243,7 +245,7 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Begin && !request.json(JsonNode.class).has("nonce")) {
             throw new BadInput("upgrade this publisher: it is of 0.4.0 or earlier, whose restarts break live players");
         }
-        if (command instanceof Command.Publish(Title next, var _)) {
+        if (command instanceof Command.Publish(Title next, var _, var _)) {
             for (int edition : Programmes.announcedBefore(next, view().pages())) {
                 log.commit(ControlEntry.REPEATABLE, new Command.End(edition));
             }

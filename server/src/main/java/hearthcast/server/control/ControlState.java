@@ -274,7 +274,7 @@ final class ControlState implements StateMachine {
             ServerSettings before = old == null ? found(entry, version) : old.settings;
             ServerSettings settings = before;
             long stamp = before.hasStamps() ? lastStamp + 1 : 0;
-            CatalogRules catalog = new CatalogRules(titles, before, stamp);
+            CatalogRules catalog = new CatalogRules(titles, before, stamp, entry.format());
             if (isGuarded) {
                 new Preconditions(before, catalog, enrolled, losses).check(entry.command(), version);
             }

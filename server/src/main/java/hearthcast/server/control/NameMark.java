@@ -28,6 +28,10 @@ enum NameMark {
         return kind + " " + hash(name);
     }
 
+    boolean isKindOf(String mark) {
+        return mark.startsWith(kind + " ");
+    }
+
     static String hash(String name) {
         return Sha256.hex(name.getBytes(UTF_8)).substring(0, HEX_DIGITS);
     }

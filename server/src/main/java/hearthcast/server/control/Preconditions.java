@@ -22,11 +22,14 @@ record Preconditions(ServerSettings settings, CatalogRules titles, Enrolled enro
     /** The version is that of the directory which would show the change. */
     void check(Command command, long version) {
         switch (command) {
-            case Command.Publish(var title, var after) -> {
+            case Command.Publish(var title, var after, var since) -> {
                 require(!titles.isStrandedTakeover(title.id()), "'" + title.name() + "' has been unpublished");
                 require(
                         after.isEmpty() || titles.mayFollow(title, after.get()),
                         "'" + title.name() + "'" + Predecessor.CHANGED);
+                require(
+                        since.isEmpty() || !titles.isRemoved(title.name(), since.get()),
+                        Removals.refusal(title.name()));
             }
             case Command.Begin begin ->
                 require(
