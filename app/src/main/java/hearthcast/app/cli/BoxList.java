@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,5 +36,23 @@ final class BoxList {
     /** A sentence's start. */
     static String theyAre(List<Long> boxes) {
         return boxes.size() == 1 ? "Box " + boxes.getFirst() + " is" : boxes.size() + " boxes are";
+    }
+
+    /** What an undoing comes to, which tells a mistyped id from the right one. */
+    static String undone(List<Long> boxes, Set<Long> affected, String state, String outcome) {
+        List<Long> were = boxes.stream().filter(affected::contains).toList();
+        List<Long> others =
+                boxes.stream().filter(box -> !affected.contains(box)).toList();
+        StringJoiner sentences = new StringJoiner(" ");
+        if (!were.isEmpty()) {
+            sentences.add(theyAre(were) + outcome);
+        }
+        if (!others.isEmpty()) {
+            sentences.add(
+                    others.size() == 1
+                            ? "Box " + others.getFirst() + " was not " + state + "."
+                            : others.size() + " boxes were not " + state + ", such as " + others.getFirst() + ".");
+        }
+        return sentences.toString();
     }
 }

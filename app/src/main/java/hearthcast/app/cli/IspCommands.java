@@ -1,10 +1,8 @@
 package hearthcast.app.cli;
 
 import hearthcast.BadInput;
-import hearthcast.client.admin.AdminClient;
-import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.core.isp.IspTable;
 import hearthcast.core.isp.Locality;
@@ -14,14 +12,12 @@ import hearthcast.server.control.Explanation;
 import hearthcast.server.csv.CsvLine;
 import hearthcast.server.isp.IspFile;
 import hearthcast.server.isp.PrefixText;
-import hearthcast.server.scheduler.IspSeries;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -50,9 +46,14 @@ public final class IspCommands {
         Path file;
 
         @Override
+        boolean needsUpgraded(Server server) {
+            return server.role() == Role.SCHEDULER;
+        }
+
+        @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             IspTable table = IspFile.read(file);
-            checkSchedulers(cluster, control);
+            var _ = requireUpgraded(control);
             long version = control.setIsps(table);
             var _ = control.awaitRollout(version, LOADING_LIMIT);
             List<Locality> rows =
@@ -106,25 +107,6 @@ public final class IspCommands {
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             return spread(control, control.setIsps(IspTable.NONE), "There is no table of ISPs now.");
-        }
-    }
-
-    /** One of 0.6.0 would say that the change is in force, and ignore the marks. */
-    private static void checkSchedulers(ClusterDir cluster, ControlClient control) throws IOException {
-        List<Server> schedulers = control.listing().settings().spec().regions().stream()
-                .flatMap(region -> region.schedulers().stream())
-                .toList();
-        try (AdminClient client = AdminClient.operator(cluster)) {
-            Map<Server, ServerStatus> answers = ServerSurvey.of(client, schedulers, OperatorCommand.SPREAD_LIMIT)
-                    .answers();
-            List<Server> older = schedulers.stream()
-                    .filter(each -> answers.containsKey(each)
-                            && answers.get(each).has("scheduler_boxes")
-                            && !answers.get(each).has(IspSeries.PREFIXES))
-                    .toList();
-            if (!older.isEmpty()) {
-                throw new BadInput("first upgrade " + OperatorCommand.names(older) + ", which would ignore the table");
-            }
         }
     }
 }

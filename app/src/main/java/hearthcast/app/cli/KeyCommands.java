@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,19 +47,19 @@ public final class KeyCommands {
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             List<Long> boxes = named.read();
-            String they = BoxList.theyAre(boxes);
+            Set<Long> before = undo ? control.listing().settings().keys().revoked() : Set.of();
             long version = control.setRevoked(boxes, !undo);
             if (!undo) {
                 if (confirm(control, version) != DONE || !outwaitForgottenGrants(cluster, control)) {
                     return INCOMPLETE;
                 }
-                say(they + " revoked.");
+                say(BoxList.theyAre(boxes) + " revoked.");
                 return DONE;
             }
             String caveat = control.listing().settings().keys().masters().containsKey(0)
                     ? ""
                     : " One whose key was retired for good meanwhile says so in its log, and must delete identity.json to enrol again.";
-            return spread(control, version, they + " let in again." + caveat);
+            return spread(control, version, BoxList.undone(boxes, before, "revoked", " let in again." + caveat));
         }
 
         /** Call once every scheduler has the revocation, and so gives no more grants that a restart could forget. */

@@ -370,6 +370,11 @@ public final class SettingsCommands {
         Switch sharedToken;
 
         @Override
+        boolean needsUpgraded(Server server) {
+            return (fillHours != null || fillMbps != null) && server.role() == Role.SCHEDULER;
+        }
+
+        @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             if (title != null && fallback == null) {
                 throw new BadInput("--title goes with --fallback");

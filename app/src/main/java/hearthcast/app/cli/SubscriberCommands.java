@@ -1,9 +1,6 @@
 package hearthcast.app.cli;
 
 import hearthcast.BadInput;
-import hearthcast.client.admin.AdminClient;
-import hearthcast.client.admin.ServerStatus;
-import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
@@ -47,28 +44,43 @@ final class SubscriberCommands {
                         "After you deleted or lost accounts/tokens.key: voids all earlier tokens. Enrolled boxes carry on.")
         boolean replacesKey;
 
+        private boolean isFirst;
+
+        @Override
+        boolean needsUpgraded(Server server) {
+            return isFirst;
+        }
+
         @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
             ServerSettings settings = control.listing().settings();
-            if (settings.tokenKey().isEmpty()) {
-                ServerSurvey<ServerStatus> survey =
-                        requireNoneOlder(cluster, settings.spec().servers());
-                if (!survey.failures().isEmpty()) {
-                    throw new IOException(
-                            "the first tokens wait until every server has answered as upgraded, and these are silent: "
-                                    + names(List.copyOf(survey.failures().keySet())));
-                }
-            }
-            PrintWriter out = command.commandLine().getOut();
             AccountFiles files = AccountFiles.of(cluster);
-            int added = new TokenIssuer(files, settings.spec(), (key, regions) -> {
-                        // A replica that lagged would refuse a new token, which stops its box.
-                        if (confirm(control, control.setTokenKey(key, replacesKey)) != DONE) {
-                            throw new IOException("no token was made; run this again");
-                        }
-                        return control.reserveIds(regions);
-                    })
-                    .issue(file, out::print);
+            isFirst = settings.tokenKey().isEmpty();
+            List<Server> silent = isFirst ? requireUpgraded(control) : List.of();
+            if (!silent.isEmpty()) {
+                throw new IOException(
+                        "the first tokens wait until every server has answered as upgraded, and these are silent: "
+                                + names(silent));
+            }
+
+            PrintWriter out = command.commandLine().getOut();
+            TokenIssuer issuer = new TokenIssuer(files, settings.spec(), (key, regions) -> {
+                if (replacesKey && key.equals(settings.tokenKey())) {
+                    throw new BadInput(
+                            "accounts/tokens.key is the key in force, so no token would be voided; delete it first, or if"
+                                    + " an earlier run has just made it, leave out --replace-key");
+                }
+                // A replica of 0.7.0 that lagged would refuse a new token, which stops its box.
+                if (confirm(control, control.setTokenKey(key, replacesKey)) != DONE) {
+                    throw new IOException(
+                            "no token was made; run this again" + (replacesKey ? ", without --replace-key" : ""));
+                }
+                return control.reserveIds(regions);
+            });
+            if (!isFirst && !replacesKey && !issuer.hasKey()) {
+                throw new BadInput(ControlClient.OTHER_TOKEN_KEY);
+            }
+            int added = issuer.issue(file, out::print, this::warn);
             if (out.checkError() || System.out.checkError()) {
                 throw new BadInput("cannot write all the tokens to standard output; run this again");
             }
@@ -95,35 +107,22 @@ final class SubscriberCommands {
         }
 
         @Override
+        boolean needsUpgraded(Server server) {
+            return !undo && server.role() == Role.SCHEDULER;
+        }
+
+        @Override
         int run(ClusterDir cluster, ControlClient control) throws IOException {
             List<Long> boxes = named.read();
-            var _ = requireNoneOlder(
-                    cluster,
-                    control.listing().settings().spec().servers().stream()
-                            .filter(server -> server.role() == Role.SCHEDULER)
-                            .toList());
-            return spread(
-                    control,
-                    control.setSuspended(boxes, !undo),
-                    BoxList.theyAre(boxes)
-                            + (undo
-                                    ? " free to lend again, within the household's own limits."
-                                    : " suspended. Grants from before now run out within 103 s."));
-        }
-    }
-
-    /** One of 0.6.0 would say that the change is in force, and ignore it. */
-    private static ServerSurvey<ServerStatus> requireNoneOlder(ClusterDir cluster, List<Server> servers) {
-        try (AdminClient client = AdminClient.operator(cluster)) {
-            ServerSurvey<ServerStatus> survey = ServerSurvey.of(client, servers, OperatorCommand.SPREAD_LIMIT);
-            List<Server> older = servers.stream()
-                    .filter(each -> survey.answers().containsKey(each)
-                            && !survey.answers().get(each).has(ServerStatus.TAKES_PARITY))
-                    .toList();
-            if (!older.isEmpty()) {
-                throw new BadInput("first upgrade " + OperatorCommand.names(older));
-            }
-            return survey;
+            var _ = requireUpgraded(control);
+            String change = undo
+                    ? BoxList.undone(
+                            boxes,
+                            control.listing().suspended(),
+                            "suspended",
+                            " free to lend again, within the household's own limits.")
+                    : BoxList.theyAre(boxes) + " suspended. Grants from before now run out within 103 s.";
+            return spread(control, control.setSuspended(boxes, !undo), change);
         }
     }
 }

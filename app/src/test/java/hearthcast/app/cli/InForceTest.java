@@ -4,17 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import hearthcast.client.admin.ServerStatus;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterFile;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
+import hearthcast.client.directory.Listing;
 import hearthcast.client.enrolment.Enrolment;
 import hearthcast.common.io.Mbps;
 import hearthcast.common.io.Sha256;
 import hearthcast.common.process.Resources;
 import hearthcast.core.catalog.Region;
+import hearthcast.daemon.admin.Access;
+import hearthcast.daemon.admin.AdminReply;
 import hearthcast.daemon.admin.AdminServer;
+import hearthcast.daemon.admin.Listener;
 import hearthcast.protocol.auth.HomeId;
 import hearthcast.server.bootstrap.ClusterBuilder;
 import hearthcast.server.control.TestCluster;
@@ -25,11 +30,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -382,6 +389,89 @@ class InForceTest {
     /** The other servers follow control. */
     private String popularity(String title) throws IOException {
         return "popularity " + Files.writeString(temp.resolve("demand.csv"), "title,requests\n" + title + ",1\n");
+    }
+
+    @Test
+    void anOlderSchedulerThatIsSilentOnlyAsTheCommandBeginsFailsIt() throws IOException {
+        long box = Enrolment.credentials(dir.join(), null, temp.resolve("suspended"))
+                .id();
+        Server older = dir.spec().regions().getLast().schedulers().getFirst();
+        for (Server scheduler : dir.spec().regions().getFirst().schedulers()) {
+            running.add(cluster.follow(scheduler));
+        }
+        Listener listener =
+                running.add(Listener.tls(older.listenPrivatelyAt(older.adminPort()), dir.tls(), dir.adminHashes()));
+        listener.route("GET", "/status", Access.SERVER, 0, _ -> {
+            Listing now = cluster.control().listing();
+            return now.suspended().contains(box)
+                    ? AdminReply.json(new ServerStatus(
+                            List.of(), List.of(new ServerStatus.Sample("directory_version", Map.of(), now.version()))))
+                    : AdminReply.error(503, "out of reach");
+        });
+        listener.ready();
+
+        Program outcome = run("suspend --box " + box);
+
+        assertThat(outcome.status()).isOne();
+        assertThat(outcome.err()).contains(older.name(), "until it is upgraded");
+    }
+
+    @Test
+    void aSchedulerThatIsSilentOnlyWhileItsHomesAreWaitedForIsNamed() throws IOException {
+        cluster.control().commit(TestCluster.title(cluster.control().allocateTitles(1), "missed"));
+        Server scheduler = dir.spec().regions().getLast().schedulers().getFirst();
+        AtomicInteger calls = new AtomicInteger();
+        Listener listener = running.add(
+                Listener.tls(scheduler.listenPrivatelyAt(scheduler.adminPort()), dir.tls(), dir.adminHashes()));
+        listener.route(
+                "GET",
+                "/status",
+                Access.ADMIN,
+                0,
+                _ -> calls.incrementAndGet() == 2
+                        ? AdminReply.error(503, "out of reach")
+                        : AdminReply.json(new ServerStatus(
+                                List.of(),
+                                List.of(new ServerStatus.Sample(
+                                        "directory_version",
+                                        Map.of(),
+                                        cluster.control().listing().version())))));
+        listener.ready();
+
+        assertThat(run("unpublish --title missed").err()).contains(scheduler.name());
+    }
+
+    @Test
+    void aCommandThatASignalEndsSaysThatItsChangeMayBeStored() throws Exception {
+        CountDownLatch confirming = new CountDownLatch(1);
+        // Only commands ask a ledger for its status, and this one keeps them waiting.
+        AdminServer ledger =
+                running.add(AdminServer.start(dir, dir.spec().ledgers().getFirst()));
+        ledger.metrics().gauge("directory_version", "Stuck.", () -> {
+            confirming.countDown();
+            return 1;
+        });
+        ledger.ready();
+        Path err = temp.resolve("signalled");
+        Process command = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "set",
+                        "--peer-upload",
+                        "on",
+                        "--cluster",
+                        dir.path().toString())
+                .redirectError(err.toFile())
+                .start();
+        running.add(command::destroyForcibly);
+
+        assertThat(confirming.await(1, TimeUnit.MINUTES)).isTrue();
+        command.destroy();
+
+        assertThat(command.waitFor()).isNotZero();
+        assertThat(Files.readString(err)).contains("the change may have been stored");
     }
 
     private void standInForTheOrigin(DoubleSupplier version) throws IOException {

@@ -59,6 +59,14 @@ class SubscriberCommandsTest {
             assertThat(run("explain", "--box", "" + ash.home()).output()).contains("account Ash, B", "is suspended");
             run("suspend", "--undo", "--box", "" + ash.home()).output();
             assertThat(cluster.control().listing().suspended()).isEmpty();
+            assertThat(run("suspend", "--undo", "--box", "" + ash.home()).output())
+                    .contains("was not suspended")
+                    .doesNotContain("free");
+            assertThat(run("revoke", "--undo", "--box", "" + ash.home()).output())
+                    .contains("was not revoked");
+            assertThat(tokens("device,account\nstb-2,Brich\n").err())
+                    .contains("box " + birch.home() + " of account Birch");
+            assertThat(tokens(DEVICES, "--replace-key").err()).contains("no token would be voided");
 
             badListsGetNoTokens();
             aFolderWithoutItsListsReusesNoIdAndVoidsNothingUnasked(ash);
@@ -77,6 +85,8 @@ class SubscriberCommandsTest {
         Files.move(AccountFiles.of(cluster.dir()).folder(), temp.resolve("lost"));
         assertThatThrownBy(AccountFiles.of(cluster.dir())::byBox).hasMessageContaining("lists no device");
         assertThat(tokens(DEVICES).err()).contains("--replace-key");
+        assertThat(AccountFiles.of(cluster.dir()).folder().resolve("tokens.key"))
+                .doesNotExist();
         assertThat(enrol(earlier)).isEqualTo(earlier.home());
 
         DeviceToken later = tokenIn(tokens(DEVICES, "--replace-key").output(), 1);

@@ -23,6 +23,24 @@ public final class Signals implements AutoCloseable {
         return new Signals(() -> Runtime.getRuntime().halt(0));
     }
 
+    /** Runs this if a signal ends the process before the answer is closed. */
+    public static Watch meanwhile(Runnable onSignal) {
+        Thread hook = new Thread(onSignal, "signal");
+        Runtime.getRuntime().addShutdownHook(hook);
+        return () -> {
+            try {
+                Runtime.getRuntime().removeShutdownHook(hook);
+            } catch (IllegalStateException _) {
+                // The process is ending already.
+            }
+        };
+    }
+
+    public interface Watch extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     /** Keeps the process alive until SIGINT or SIGTERM, which run {@code stop}. */
     public static int runUntilSignalled(Runnable stop) throws InterruptedException {
         Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));

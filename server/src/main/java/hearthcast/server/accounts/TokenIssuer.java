@@ -11,11 +11,13 @@ import hearthcast.server.csv.CsvLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -37,8 +39,18 @@ public record TokenIssuer(AccountFiles files, ClusterSpec spec, Registrar contro
         List<Long> register(String key, List<Integer> regions) throws IOException, InterruptedException;
     }
 
-    /** Prints {@code device,account,box,token}, and returns how many of the devices are new. */
+    /** Without one, {@link #issue} makes a key. */
+    public boolean hasKey() {
+        return Files.exists(files.keyFile());
+    }
+
     public int issue(Path list, Consumer<String> out) throws IOException, InterruptedException {
+        return issue(list, out, _ -> {});
+    }
+
+    /** Prints {@code device,account,box,token}, and returns how many of the devices are new. Each that had another id gets a notice. */
+    public int issue(Path list, Consumer<String> out, Consumer<String> notices)
+            throws IOException, InterruptedException {
         Map<Device, Integer> regions = read(list);
         try (FolderLock _ = FolderLock.take(DurableFiles.createFolder(files.folder()))) {
             Map<Device, Long> boxes = new HashMap<>();
@@ -50,7 +62,16 @@ public record TokenIssuer(AccountFiles files, ClusterSpec spec, Registrar contro
             List<Device> fresh = regions.keySet().stream()
                     .filter(device -> !boxes.containsKey(device))
                     .toList();
-            if (Files.notExists(files.keyFile())) {
+            Set<String> freshNames = fresh.stream().map(Device::name).collect(Collectors.toSet());
+            List<String> changes = new ArrayList<>();
+            files.forEach((device, box) -> {
+                if (freshNames.contains(device.name())) {
+                    changes.add(
+                            "%s gets a new id, but is also box %d of account %s; revoke that once its receipts are in"
+                                    .formatted(device.name(), box, device.account()));
+                }
+            });
+            if (!hasKey()) {
                 TokenKey.fresh().write(files.keyFile());
             }
             TokenKey key = TokenKey.read(files.keyFile());
@@ -62,6 +83,7 @@ public record TokenIssuer(AccountFiles files, ClusterSpec spec, Registrar contro
                 files.add(added);
             }
             boxes.putAll(added);
+            changes.forEach(notices);
             out.accept("device,account,box,token\n");
             regions.keySet().stream()
                     .gather(Gatherers.windowFixed(SIGNED_AT_ONCE))

@@ -6,7 +6,6 @@ import hearthcast.client.admin.ServerSurvey;
 import hearthcast.client.admin.Unauthorized;
 import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
-import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Trust;
 import hearthcast.client.directory.DirectoryFetcher;
@@ -49,6 +48,10 @@ import org.jspecify.annotations.Nullable;
  * change may or may not have been made.
  */
 public final class ControlClient implements AutoCloseable {
+    public static final String OTHER_TOKEN_KEY =
+            "this cluster's tokens have another key than accounts/tokens.key: copy accounts/ from the folder in which"
+                    + " `hearthcast tokens` last ran, or add --replace-key, which voids them all";
+
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(6);
     private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(30);
@@ -87,6 +90,7 @@ public final class ControlClient implements AutoCloseable {
     private volatile @Nullable Server leader;
     private volatile @Nullable Listing known;
     private volatile @Nullable Key prepared;
+    private volatile boolean hasSent;
 
     public ControlClient(ClusterDir cluster) {
         this(cluster, DEFAULT_PATIENCE);
@@ -466,6 +470,11 @@ public final class ControlClient implements AutoCloseable {
         return newestChange.get();
     }
 
+    /** Whether it has sent a change, answered or not. */
+    public boolean hasSent() {
+        return hasSent;
+    }
+
     /** Waits until this version is in force on every server that answers. */
     public Rollout awaitRollout(long version, Duration limit) throws IOException {
         return Rollout.await(client, listing().settings().spec().servers(), version, limit);
@@ -489,11 +498,7 @@ public final class ControlClient implements AutoCloseable {
      * other changes at their next poll, which is given the time that it takes at the least.
      */
     public HomeRollout awaitPlayers(long version) throws IOException {
-        List<Server> servers = new ArrayList<>(listing().settings().spec().servers());
-        servers.removeAll(
-                Rollout.await(client, servers, version, Duration.ofSeconds(3)).silent());
-        servers.removeIf(server -> server.role() != Role.SCHEDULER);
-        return HomeRollout.await(client, servers, version, WATCHERS_PATIENCE);
+        return HomeRollout.await(client, listing().settings().spec().servers(), version, WATCHERS_PATIENCE);
     }
 
     @Override
@@ -525,6 +530,7 @@ public final class ControlClient implements AutoCloseable {
     }
 
     private Outcome send(Command command, String parameters) throws IOException {
+        hasSent = true;
         String path = ControlServer.COMMAND + "?request=" + random.nextLong(1, Long.MAX_VALUE) + parameters;
         return atLeader(control -> client.post(control, path, command, Outcome.class));
     }
@@ -561,6 +567,7 @@ public final class ControlClient implements AutoCloseable {
         long untilNs = System.nanoTime() + patience.toNanos();
         int first = Math.max(0, finder.replicas().indexOf(leader));
         Map<Server, Unauthorized> refusals = new HashMap<>();
+        Map<Server, String> waits = new HashMap<>();
         for (int tried = 0; ; tried++) {
             List<Server> controls = finder.replicas();
             Server replica = controls.get((first + tried) % controls.size());
@@ -575,6 +582,11 @@ public final class ControlClient implements AutoCloseable {
             } catch (IOException e) {
                 refusals.remove(replica);
                 failure = e;
+                waits.compute(
+                        replica,
+                        (_, _) -> String.valueOf(e.getMessage()).contains(ControlServer.AWAITS_SERVERS)
+                                ? e.getMessage()
+                                : null);
             }
             if (tried >= controls.size() - 1) {
                 finder.searchSoon();
@@ -585,8 +597,12 @@ public final class ControlClient implements AutoCloseable {
                     throw refusal;
                 }
                 if (System.nanoTime() - untilNs >= 0) {
+                    // Only the leader says what it waits for, and so says the most.
                     throw new IOException(
-                            "control has no leader in reach (" + failure.getMessage() + "); see `hearthcast status`",
+                            waits.values().stream()
+                                    .max(Comparator.comparingInt(String::length))
+                                    .orElse("control has no leader in reach (" + failure.getMessage()
+                                            + "); see `hearthcast status`"),
                             failure);
                 }
             }

@@ -67,7 +67,7 @@ public final class ControlServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
     public static final String ALL_HEARD = "/control/all-heard";
 
-    private static final String AWAITS_SERVERS =
+    static final String AWAITS_SERVERS =
             "restored or recovered, and waiting for the other servers to say what it has lost";
     private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
     private static final Duration STEP_DOWN_EVERY = Duration.ofSeconds(10);

@@ -11,6 +11,7 @@ import hearthcast.server.directory.Restarts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lagging servers that answer but do not keep to it, and why
  * @param silent servers that do not answer, and so may be down or only cut off
+ * @param older servers of 0.6.0, which take a version whole but ignore the settings that they do not know
  */
-public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent) {
+public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent, List<Server> older) {
     /** The fault of a server that has the version, but other addresses. */
     public static final String NEEDS_RESTART = "needs a restart, with the new cluster.toml";
 
@@ -41,6 +43,7 @@ public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent)
             throws IOException {
         long untilNs = System.nanoTime() + limit.toNanos();
         List<Server> silent = new ArrayList<>();
+        Map<Server, ServerStatus> latest = new HashMap<>();
         List<Server> asked = servers;
         List<Server> controls = new ArrayList<>(servers);
         controls.removeIf(server -> server.role() != Role.CONTROL);
@@ -49,6 +52,7 @@ public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent)
                     ServerSurvey.of(client, asked, TIMEOUT).answers();
             asked.stream().filter(server -> !answers.containsKey(server)).forEach(silent::add);
             controls.removeAll(silent);
+            latest.putAll(answers);
             boolean anyIsLater = answers.values().stream().anyMatch(status -> status.sum(VERSION) > (double) version);
             long atControl = anyIsLater ? versionAtControl(ServerSurvey.of(client, controls, TIMEOUT)) : version;
             SequencedMap<Server, String> lagging = new LinkedHashMap<>();
@@ -60,7 +64,13 @@ public record Rollout(SequencedMap<Server, String> lagging, List<Server> silent)
                 }
             }
             if (lagging.isEmpty() || System.nanoTime() - untilNs >= 0) {
-                return new Rollout(lagging, silent);
+                return new Rollout(
+                        lagging,
+                        silent,
+                        servers.stream()
+                                .filter(server -> latest.containsKey(server)
+                                        && !latest.get(server).has(ServerStatus.TAKES_PARITY))
+                                .toList());
             }
             asked = List.copyOf(lagging.keySet());
             Pause.of(PAUSE);

@@ -112,8 +112,7 @@ final class SettingsRules {
                 require(key.matches("[0-9a-f]{64}"), "that is no public key");
                 require(
                         replaces || old.tokenKey().isEmpty() || old.tokenKey().equals(key),
-                        "this cluster's tokens have another key than accounts/tokens.key: copy accounts/ from the folder in which"
-                                + " `hearthcast tokens` last ran, or add --replace-key, which voids them all");
+                        ControlClient.OTHER_TOKEN_KEY);
                 yield old.withTokenKey(key);
             }
             case Command.SetFillHours(String hours) -> old.withFillHours(hours);
