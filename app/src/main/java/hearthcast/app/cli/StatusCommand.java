@@ -7,6 +7,7 @@ import hearthcast.client.cluster.ClusterDir;
 import hearthcast.client.cluster.ClusterSpec;
 import hearthcast.client.cluster.KeyKind;
 import hearthcast.client.cluster.RegionSpec;
+import hearthcast.client.cluster.Role;
 import hearthcast.client.cluster.Server;
 import hearthcast.client.cluster.Sites;
 import hearthcast.client.cluster.Trust;
@@ -24,12 +25,14 @@ import hearthcast.server.viewing.ViewComplaint;
 import hearthcast.server.viewing.ViewRow;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -88,10 +91,7 @@ public final class StatusCommand extends OperatorCommand {
             int status = tabulate(
                     spec,
                     survey,
-                    version == 0
-                            ? Map.of()
-                            : Rollout.await(client, answering, version, SETTLE_LIMIT)
-                                    .lagging(),
+                    version == 0 ? Map.of() : lagging(Rollout.await(client, answering, version, SETTLE_LIMIT), listing),
                     listing == null ? Set.of() : listing.settings().drained());
             Sites.risks(spec).forEach(this::show);
             boolean carrying = describeFleets(spec, survey);
@@ -105,6 +105,18 @@ public final class StatusCommand extends OperatorCommand {
             boolean playing = describeViewing(ViewRow.among(survey.answers().values()));
             return frozen.isEmpty() && carrying && playing ? status : INCOMPLETE;
         }
+    }
+
+    private static Map<Server, String> lagging(Rollout rollout, @Nullable Listing listing) {
+        Map<Server, String> lagging = new HashMap<>(rollout.lagging());
+        if (listing != null
+                && !(listing.suspended().isEmpty() && listing.settings().isps().isEmpty())) {
+            rollout.older().stream()
+                    .filter(server -> server.role() == Role.SCHEDULER)
+                    .forEach(server ->
+                            lagging.put(server, "ignores suspensions and the table of ISPs until it is upgraded"));
+        }
+        return lagging;
     }
 
     /** Returns whether there is no alarm. */

@@ -414,6 +414,7 @@ class InForceTest {
 
         assertThat(outcome.status()).isOne();
         assertThat(outcome.err()).contains(older.name(), "until it is upgraded");
+        assertThat(run("status").out()).containsPattern(older.name() + " .* stale .* until it is upgraded");
     }
 
     @Test

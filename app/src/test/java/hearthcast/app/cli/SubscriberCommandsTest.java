@@ -55,6 +55,7 @@ class SubscriberCommandsTest {
                     .hasMessageContaining("--token FILE");
 
             assertThat(run("suspend", "--box", "" + HomeId.of(0, 0, 7)).err()).contains("no box has enrolled");
+            assertThat(run("suspend", "--box", "" + HomeId.of(0, 9, 7)).err()).contains("not the id of a box");
             run("suspend", "--box", "" + ash.home()).output();
             assertThat(run("explain", "--box", "" + ash.home()).output()).contains("account Ash, B", "is suspended");
             run("suspend", "--undo", "--box", "" + ash.home()).output();

@@ -280,6 +280,10 @@ public final class ControlServer implements AutoCloseable {
         if (command instanceof Command.Apply(ClusterSpec spec)) {
             lookups.prepare(view.settings(), spec);
         }
+        // Here and not in the log, where earlier releases have taken any id that a restore had skipped.
+        if (command instanceof Command.Suspend(List<Long> homes, boolean on) && on) {
+            homes.forEach(view.settings().spec()::checkHome);
+        }
         // Here and not in the log, since replicas may know different time zones.
         if (command instanceof Command.SetFillHours(String hours) && !hours.isEmpty()) {
             var _ = FillHours.parse(hours);

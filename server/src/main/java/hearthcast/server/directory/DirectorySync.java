@@ -416,6 +416,9 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
         }
         Listing now = current();
         if (ready.getCount() > 0) {
+            if (now != null && !isps.hasTableOf(now)) {
+                return "waiting for its table of ISPs, from control or another scheduler";
+            }
             return now == null || listedAs(now).isEmpty() ? "waiting for one that lists this server" : MAY_BE_OLD;
         }
         if (listedAs(listing()).isEmpty()) {
@@ -696,7 +699,7 @@ public final class DirectorySync extends ServerDirectory implements Supplier<Key
     }
 
     private void markReadyIfListed() {
-        if (listedAs(listing()).isPresent()) {
+        if (listedAs(listing()).isPresent() && isps.hasTableOf(listing())) {
             ready.countDown();
         }
     }

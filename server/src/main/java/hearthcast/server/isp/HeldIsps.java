@@ -15,9 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 
 /**
- * A scheduler's copy of the table. It takes no directory without the table that this names, so it never runs without the
+ * A scheduler's copy of the table. It starts on no directory without the table that this names, so it never runs without the
  * operator's marks. The pieces have files of their own, since the directory's is written anew at every change.
  */
 public final class HeldIsps implements ServerDirectory.Annex {
@@ -50,10 +51,20 @@ public final class HeldIsps implements ServerDirectory.Annex {
         });
     }
 
+    /** False only for a directory from the disk whose table is damaged, until that has been fetched again. */
+    public boolean hasTableOf(Listing listing) {
+        return hashes(listing).equals(held.hashes);
+    }
+
+    /** The directory is kept without its table, since it may be the only copy of what control has lost. */
     @Override
-    public void read(Listing cached) throws IOException {
-        take(cached, hash -> IspPieces.checked(hash, Files.readAllBytes(folder.resolve(hash))));
-        stored = held.hashes;
+    public void read(Listing cached) {
+        try {
+            take(cached, hash -> IspPieces.checked(hash, Files.readAllBytes(folder.resolve(hash))));
+            stored = held.hashes;
+        } catch (IOException e) {
+            LoggerFactory.getLogger(HeldIsps.class).warn("The table of ISPs must be fetched again: {}", e.toString());
+        }
     }
 
     @Override

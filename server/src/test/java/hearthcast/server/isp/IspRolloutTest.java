@@ -119,6 +119,27 @@ class IspRolloutTest {
         running.add(cluster.follow(spec.regions().getFirst().schedulers().getFirst()));
     }
 
+    @Test
+    void aSchedulerWhoseTableIsDamagedStillTellsARestoredControlWhatItKnows() throws Exception {
+        Path backup = temp.resolve("backup");
+        Server scheduler =
+                cluster.dir().spec().regions().getFirst().schedulers().getFirst();
+        cluster.control().setIsps(table("red", 1));
+        ControlBackup.save(cluster.control(), backup);
+        long version = cluster.control().leaveOut(7);
+        try (Follower only = cluster.follow(scheduler)) {
+            eventually("it is stored", () -> only.sync().settledVersion() >= version);
+        }
+        DurableFiles.deleteTree(cluster.dir().dataDir(scheduler).resolve("isps"));
+        cluster.restoreControl(backup);
+        cluster.control().resume(1_000_000L);
+
+        Follower back = running.add(cluster.follow(scheduler));
+
+        assertThat(back.sync().listing().settings().leftOutPpm()).isEqualTo(7);
+        assertThat(back.sync().isps().place(LOOPBACK).isp()).isEqualTo("red");
+    }
+
     private static IspTable table(String isp, int rows) {
         SplittableRandom random = new SplittableRandom(1);
         Locality where = new Locality(isp, Locality.NO_REGION, true, true);
