@@ -127,6 +127,11 @@ public final class PublishCommand extends OperatorCommand {
     SourceOptions source = new SourceOptions();
 
     @Override
+    boolean handlesSignals() {
+        return true;
+    }
+
+    @Override
     int run(ClusterDir cluster, ControlClient control) throws IOException, InterruptedException {
         checkOptions();
         tellOfNames(manifests.stream());
