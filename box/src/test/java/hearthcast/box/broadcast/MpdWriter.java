@@ -1,0 +1,59 @@
+package hearthcast.box.broadcast;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Writes a {@link DrawnEncoder}'s MPD. */
+final class MpdWriter {
+    private static final int DAY_S = 86_400;
+
+    private MpdWriter() {}
+
+    static String write(Story story, List<Feed> feeds, Map<Feed, List<Shot>> listed) {
+        Feed lead = feeds.getFirst();
+        int zero = lead.made.getFirst().timelineFrom;
+        Map<Integer, Map<String, String>> periods = new TreeMap<>();
+        for (Feed feed : feeds) {
+            listed.getOrDefault(feed, List.of()).stream()
+                    .collect(Collectors.groupingBy(shot -> shot.periodFrom))
+                    .forEach((from, shots) -> periods.computeIfAbsent(from, _ -> new LinkedHashMap<>())
+                            .merge(kindOf(story, feed), representation(feed, shots), String::concat));
+        }
+        StringBuilder text = new StringBuilder("<MPD xmlns='urn:mpeg:dash:schema:mpd:2011' minimumUpdatePeriod='PT2S'")
+                .append(" type='%s' availabilityStartTime='%s' timeShiftBufferDepth='PT%dS'>\n"
+                        .formatted(
+                                lead.hasEnded ? "static" : "dynamic",
+                                Strands.EPOCH.plusMillis((long) zero * Story.SEGMENT_MS),
+                                story.has(Trait.EVENT) ? DAY_S : 2 * (story.has(Trait.WINDOW) ? story.of(Trait.WINDOW) : DrawnEncoder.USUAL_WINDOW)));
+        periods.forEach((from, sets) -> {
+            text.append("<Period id='p" + (from - zero) + "' start='PT" + 2 * (from - zero) + "S'>\n");
+            sets.forEach((kind, inner) -> text.append("<AdaptationSet " + kind + ">" + inner + "</AdaptationSet>\n"));
+            text.append("</Period>\n");
+        });
+        return text + "</MPD>\n";
+    }
+
+    private static String kindOf(Story story, Feed feed) {
+        return switch (feed.name) {
+            case "su" -> "contentType='text' mimeType='text/vtt'";
+            case "au" -> "contentType='audio' mimeType='audio/mp4'" + (story.hasBoxes() ? " codecs='mp4a.40.2'" : "");
+            default -> "contentType='video' mimeType='video/mp4'" + (story.hasBoxes() ? " codecs='vp09.00.10.08'" : "");
+        };
+    }
+
+    private static String representation(Feed feed, List<Shot> shots) {
+        Shot first = shots.getFirst();
+        int periodMs = first.mediaMs - (first.moment - first.periodFrom) * Story.SEGMENT_MS;
+        return "<Representation id='" + feed.name + "' bandwidth='" + feed.kbps + "000'>"
+                + "<SegmentTemplate timescale='1000' startNumber='" + first.serial + "'"
+                + " presentationTimeOffset='" + periodMs + "'"
+                + (feed.hasParts() ? " availabilityTimeOffset='1.5' availabilityTimeComplete='false'" : "")
+                + (first.mapFile == null ? "" : " initialization='" + first.mapFile + "'")
+                + " media='" + first.prefix + "$Number$" + first.extension + "'>"
+                + "<SegmentTimeline><S t='" + first.mediaMs + "' d='2000' r='" + (shots.size() - 1) + "'/>"
+                + "</SegmentTimeline></SegmentTemplate></Representation>\n";
+    }
+}

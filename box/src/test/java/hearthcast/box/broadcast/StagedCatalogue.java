@@ -1,0 +1,87 @@
+package hearthcast.box.broadcast;
+
+import hearthcast.core.catalog.SegmentKey;
+import hearthcast.core.catalog.Title;
+import hearthcast.publisher.upload.EditionCatalogue;
+import hearthcast.server.control.Predecessor;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** {@link StagedControl} as one publisher reaches it. */
+final class StagedCatalogue implements EditionCatalogue {
+    private final PublisherLine line;
+    private final StagedControl control;
+    private final StagedOrigins origins;
+    private final BiConsumer<Title, Title> onListed;
+
+    /** @param onListed hears of the edition before, which may be null, and of the new one */
+    StagedCatalogue(Staging stage, PublisherLine line, BiConsumer<Title, Title> onListed) {
+        this.line = line;
+        this.onListed = onListed;
+        control = stage.control();
+        origins = stage.origins();
+    }
+
+    @Override
+    public int begin(String name, String fingerprint, boolean inPlace) throws IOException {
+        line.toControl();
+        return control.begin(false);
+    }
+
+    @Override
+    public int beginTakeover(String name) throws IOException {
+        line.toControl();
+        return control.begin(true);
+    }
+
+    @Override
+    public boolean takesParts() throws IOException {
+        line.toControl();
+        return true;
+    }
+
+    @Override
+    public Title current(String name) throws IOException {
+        line.toControl();
+        return control.current();
+    }
+
+    @Override
+    public boolean hasFallback(int title) {
+        return false;
+    }
+
+    @Override
+    public boolean isTakeover(int title) throws IOException {
+        line.toControl();
+        return control.isTakeover(title);
+    }
+
+    @Override
+    public List<Title> editionsOf(String name) throws IOException {
+        line.toControl();
+        return control.editions();
+    }
+
+    @Override
+    public void list(Title title) throws IOException {
+        list(title, null);
+    }
+
+    @Override
+    public void list(Title title, Predecessor after) throws IOException {
+        line.toControl();
+        Title before = control.current();
+        control.list(title, after);
+        onListed.accept(before, title);
+    }
+
+    @Override
+    public void discard(int title) throws IOException {
+        line.toControl();
+        if (control.discard(title)) {
+            origins.delete(SegmentKey.of(title, 0, 0), SegmentKey.of(title + 1, 0, 0));
+        }
+    }
+}
