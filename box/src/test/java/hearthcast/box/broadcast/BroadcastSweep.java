@@ -1,6 +1,7 @@
 package hearthcast.box.broadcast;
 
 import hearthcast.box.broadcast.Verdict.Detail;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,13 +15,13 @@ import java.util.stream.LongStream;
 
 /** What {@code tools/broadcasts} runs. That has the usage. */
 public final class BroadcastSweep {
-    private static final int THREADS = Integer.getInteger("threads", 4);
+    private static final int THREADS = Runtime.getRuntime().availableProcessors();
 
     private record Failure(String text, String rule) {}
 
     private BroadcastSweep() {}
 
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IOException {
         List<String> rest = List.of(args).subList(1, args.length);
         boolean holds = switch (args[0]) {
             case "sweep" -> sweep(Long.parseLong(args[1]), Long.parseLong(args[2]), args.length > 3 ? Integer.parseInt(args[3]) : 1);
@@ -28,6 +29,7 @@ public final class BroadcastSweep {
             case "show" -> play(args[1], Detail.MANIFESTS);
             case "judge" -> judge(rest).isEmpty();
             case "shrink" -> shrink(args[1], args.length > 2 ? args[2] : null);
+            case "settle" -> settle();
             default -> throw new IllegalArgumentException("no such verb: " + args[0]);
         };
         System.exit(holds ? 0 : 1);
@@ -38,6 +40,14 @@ public final class BroadcastSweep {
         Verdict verdict = Broadcast.play(Story.parse(text), detail, "");
         System.out.println(verdict);
         return verdict.breaches.isEmpty();
+    }
+
+    private static boolean settle() throws IOException {
+        List<String> open = KeptStories.open().values().stream().flatMap(List::stream).toList();
+        Map<String, List<String>> broken = judge(open);
+        KeptStories.close(open.stream().filter(story -> !broken.containsKey(story)).toList())
+                .forEach(cause -> System.out.println(cause + " is fixed: take it out of the README's known issues"));
+        return broken.isEmpty();
     }
 
     /** Prints a line for each, and returns the rules that each one breaks, if it does. */

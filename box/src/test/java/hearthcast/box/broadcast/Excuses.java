@@ -93,6 +93,17 @@ final class Excuses {
         return kind.equals("segment") && (shot == null ? story.has(Trait.LOST) && story.has(Trait.DASH) : shot.isLost);
     }
 
+    /** A window that goes on at a later number shows no restart, unless it has timestamps, as real media do and most shots do not. */
+    boolean hidesRestart(Shot before, Shot after) {
+        boolean hasTimestamps = story.hasBoxes() && !after.rendition.equals("su");
+        return before.run != after.run
+                && before.encoder.equals(after.encoder)
+                && after.number > before.number
+                && !story.has(Trait.EVENT)
+                && !story.has(Trait.DASH)
+                && !hasTimestamps;
+    }
+
     /** Whoever begins to publish a sliding window may go on at its edge. The manual does not say so. */
     boolean isBacklog(Shot shot, long publishingMs) {
         return !story.has(Trait.EVENT) && (shot.moment + 1L) * Story.SEGMENT_MS < publishingMs;

@@ -89,12 +89,12 @@ final class ProgrammeRules {
         byProgramme.put(title.programme(), occasions.getLast());
     }
 
-    /** An encoder that has finished, and lists some of what was played, only has the same event again. */
+    /** An encoder that lists some of what was played has the same event again, unless it has gone on and is running. */
     private boolean isAnotherOccasion(DrawnEncoder encoder) {
         List<Shot> given = occasions.getLast().allGiven();
         int last = given.stream().mapToInt(shot -> shot.moment).max().orElse(-1);
-        return encoder.listed().stream().anyMatch(shot -> shot.moment > last)
-                && (!encoder.hasEnded() || encoder.listed().stream().noneMatch(given::contains));
+        return encoder.listed().stream().noneMatch(given::contains)
+                || (!encoder.hasEnded() && encoder.listed().stream().anyMatch(shot -> shot.moment > last));
     }
 
     void onGiven(long programme, boolean isMpd, Shot shot) {
