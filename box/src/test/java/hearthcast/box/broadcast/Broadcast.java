@@ -29,7 +29,7 @@ final class Broadcast {
     private final List<StagedPublisher> publishers = new ArrayList<>();
     private final ProgrammeRules rules;
     private final LibraryRules library;
-    private final Audience audience;
+    private final StagedAudience audience;
     private final String soughtRule;
 
     private Broadcast(Story story, Strands strands, Verdict verdict, Path folder, String soughtRule) throws IOException {
@@ -42,7 +42,7 @@ final class Broadcast {
         }
         rules = new ProgrammeRules(stage, encoders);
         library = new LibraryRules(stage, rules.excuses);
-        audience = new Audience(stage, rules, encoders.getFirst().entries, folder);
+        audience = new StagedAudience(stage, rules, encoders.getFirst().entries, folder);
     }
 
     static Verdict play(Story story) {

@@ -29,7 +29,7 @@ class RandomBroadcastsTest {
 
         assertThat(Broadcast.play(story).fingerprint())
                 .isEqualTo(Broadcast.play(story).fingerprint())
-                .isNotEqualTo(Broadcast.play(story.with(Trait.SPARE_LAG, 700)).fingerprint());
+                .isNotEqualTo(Broadcast.play(story.with(Trait.FROM, 1)).fingerprint());
     }
 
     @Test

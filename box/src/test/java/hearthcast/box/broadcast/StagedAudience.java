@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Those who watch a broadcast: a home with a follower of each manifest and those who join, and inspectors in new homes. */
-final class Audience implements AutoCloseable {
+final class StagedAudience implements AutoCloseable {
     private static final int INSPECT_EVERY_MS = 4000;
     private static final int OTHER_TITLES = 9;
 
@@ -26,7 +26,7 @@ final class Audience implements AutoCloseable {
     private int boots;
     private int players;
 
-    Audience(Staging stage, ProgrammeRules programmes, List<String> entries, Path folder) throws IOException {
+    StagedAudience(Staging stage, ProgrammeRules programmes, List<String> entries, Path folder) throws IOException {
         this.stage = stage;
         this.programmes = programmes;
         this.entries = entries;
